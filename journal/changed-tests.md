@@ -373,3 +373,62 @@ The same reader took three earlier changes.
 | `test_leaks.py` allows `steps`, `has_levels` and the what-ifs' header (68a6eb89) | **Wider,** and right. The guarantees list both fields, and `test_shedding_steps.py` shows that `steps` does not depend on a plan. The header is a constant, but the test does not check its value. |
 | `test_measured_units.py`, at 93 MW (4ae3a390) | The old row was **wrong,** since it rose by 107 MW with a ramp of 100. The new one is exact. It runs on two of the three routes, without PyPSA by the built-in solver. |
 | The simulator's `contact`, `in_force`, `followed` and `reopened` stories, read in full | Right. Each removed assertion is replaced in `adoption_stories_test.go`, `missed_versions_test.go` or in place, or was about a guess that [has been deleted](the-record.md): which plan was followed, and planning a missed version on the return. W640, S652 and H466 are now ordinary tests. |
+
+## Changed since 6fa080f8
+
+A reader who wrote none of these took every line that `tests/faults`, `tests/chains`, `tests/differential`, `tests/privacy` and `internal/testonly` had lost or changed
+since 6fa080f8, the other changed checks that their authors had listed, and what the guarantees and the limits had gained since 33868b8a. "Tried" means that it ran the case.
+
+### Loosened, and put back
+
+| Change | Verdict |
+|---|---|
+| `test_final_levels.py` has 50 s for 22, has dropped 40, and gives a program 90 for 50 | **Loosened to fit the code.** Tried: all three are refused, and the program's case passes at 33868b8a. They are [H2970](bugs/h2970-a-hurried-update-is-refused.md). W1711's case rightly expects a refusal, since it had shed load. |
+| It gives a class 60 s for 50 | **Loosened without need,** and restored. Tried: it passes with 50 under three BLAS kernels, and fails with 48. |
+| `test_shedding_steps.py` and the guarantees let a request depend on whether the area sheds | **A weaker promise,** which is [S2971](bugs/s2971-a-request-shows-who-sheds.md). One case also has 105 MW for 150, so that it no longer sheds. That the request shows nothing of the files is stricter. |
+| A generator that was left out rests by today's minimum down time, even after a published restart | **Changed to fit the code.** Tried: a running unit is taken for off, which is [W2972](bugs/w2972-a-later-file-undoes-a-restart.md). The chains' judge now has the same rule, so it cannot find this. |
+| The guarantees call an area tiny with up to 24 periods | **A weaker promise.** Tried: 33868b8a stops at 10. It is [S2973](bugs/s2973-alternatives-in-longer-studies.md). |
+| The guarantees let an area that had left end its restore alone | **A weaker promise.** It is harmless for an area that stays away, but also covers one that has returned: [B2974](bugs/b2974-a-returned-area-skips-its-comparison.md). |
+
+### Wider or eased, and left so
+
+| Change | Verdict |
+|---|---|
+| The chains' `as_begun` judges a tail from the real state if it breaks fewer limits from there | The old check was **wrong** to reject a tail that fits the real state. The new one is **wider** than that needs: the published plan chooses between two starts, and the manual does not say which it must have. Every limit must still hold from one of them. |
+| The chains' `reality.py` has checkpoints, today's inflows, and room for a published output beyond today's limits | Right by the new rules of the real state, apart from W2972. It is **less independent,** since it now knows when the product moves a checkpoint. |
+| An outage no longer ends an adopted tail, in `test_adopted_tail.py` and *carried* | **Weaker,** by a decided change of the rules that has its upgrade step. Until it is measured, a battery counts as charged from a unit that was out. |
+| Three tests of engines use the exact stand-in, and two have the heuristic one as long expected failures | **Eased** in CI, but U8 is marked and the stand-in is a heuristic again. CI cannot see U8 grow or end, and the test on a cluster has no heuristic case. Tried: the smaller long test had not ended after 70 s, so it is rightly long. |
+| The baseline's lake in `test_benefit.py` begins empty | The old figures were **wrong,** since they foresaw a trip. The set-up is **eased** too: this test no longer has water from before the measurement. |
+| `TestAVoteHasNoTailThatBreaksARampLimit` raises the ramp before the roll | The same assertions. The old roll had no feasible flows, so its refusal rightly has another reason now. |
+| The validator gives a lapse that 01ec76e4 planned that release's allowances for stores | **Wider,** and the old check was wrong to condemn those versions. The plan's own note grants them, for those periods only. |
+| An area gives no standing vote if only a scenario consents to its equivalent | A new limit, and a stated cost of making a withdrawal take effect. It was not tried. |
+
+### As strict, or the old check was wrong
+
+| Change | Verdict |
+|---|---|
+| *carried* has no limit of four measurements, and counts no rest in the period of a trip | Stricter, and exact by the manual. Each case has wrong twins. |
+| *past* and `test_runs.py` skip `x-files` | As strict. It is a digest, with no dispatch. |
+| Two planted patches, and the simulator's planted hold | The same bugs on new lines. The hold's now ignores the patch as well as the file. |
+| A lossy leader has 100 trials for 20 | The old check was **wrong:** with B16's three slow trials in a hundred, one deal in fifty failed it. The limit and the share are the same, the old seeds remain, and every trial must still commit. |
+| The chains cancel an outage by `--until`, and restate no measurement that is too old | Right by the new rules. The judge's record still has that measurement. |
+| The differential check's allowances, lengths and trial of updates; the meshed verdict | Stricter. |
+| `test_monitoring.py` waits for gauges, and has a cluster of its own for a lost store | As strict. Each wait is for the exact condition. A log's unfinished last line is no longer read. |
+| `wanted_step`, `withdraws_equivalent` and `unchanged_only` in the border's fields | Two fields leave an area where two did. The first is S2971, and the second is a state of a consent. |
+| A run that goes back, and the warning of periods 0 to 1 | The old checks were **wrong:** they demanded W2701 and B2424. |
+| `steps_test.go`, `search_test.go`, `improve_test.go` and the marks in `tests/negotiation` | As strict or stricter. The safe step's tests went with it, and nothing may now be published before the last step. |
+| The texts that areas are told; the shared folder; `test_audit.py` and `test_restored_reads.py` | As strict or stricter. Each deleted case has a successor. |
+| Tests of measurements that now give the gateway's record | Right, since a gateway now drops none that can count. The expected states are the same, but for an outage that is taken back. |
+| A template's second copy, a tie's undated outage, a link's stated capacity and France's fixed import | The old checks were **wrong:** they demanded U1, W2414, W2117 and U20. |
+| An infinite capacity, the imports' note and the pages' words | As strict. |
+| The other new lines of the guarantees and the limits | They reword, or promise more. B1740's exception has gone. But "Shedding load is not reported" is no longer true beside S2971. |
+
+### Answered by a message or by the manual
+
+| Bug | Verdict |
+|---|---|
+| [W2750](bugs/w2750-second-withdrawal.md) | Right. The tests of 33868b8a already demand that a repeated `null` takes nothing, so the false "Withdrew" was the bug. The way to withdraw two has tests. |
+| [W2900](bugs/w2900-correcting-an-outages-times.md) | Right. The sentence was in no release, and to let one outage replace another that it overlaps would lose booked maintenance. The design had said that restating corrects an outage, so this departs from it. |
+
+Not read: tests that were only added, and the changes outside those five folders that no author listed, which are most of those in `tests/cluster`, `tests/client`, `tests/deploy`, `tests/api`,
+`tests/study` and the migration's tests. The old study of the relief test was not run again. No fault run, chain or planted bug was run.

@@ -20,6 +20,7 @@ from tests.adapter.price_taker import (
     inputs,
 )
 from tests.cluster.test_real_state import COAL, PYPSA_COAL
+from tests.known_issues import expect, known_issue
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
 
@@ -235,6 +236,26 @@ def test_a_pypsa_generator_that_was_left_out_rests_from_its_last_stop(
         given = inputs(file | {"generators": {"coal": slow}}, plan, 0, back, 500)
         plan = by_built_in_solver(given, 50)
         assert coal_mw(plan)[:4] == [0, 0, 100, 200]
+
+
+@known_issue(
+    "known issue W2972: If a unit has restarted after an outage in kept periods, and a later file"
+    " lengthens its minimum down time, the next run can take it for off although it is running."
+    " Measure the unit when you load that file."
+)
+@pytest.mark.parametrize("write", [pglib_uc, pypsa])
+def test_a_longer_minimum_down_time_does_not_undo_a_restart(write):
+    file = write({}, out(1, 2))
+    plan = by_built_in_solver(inputs(file, at_full_output(write), 6, 0, 500), 50)
+    assert coal_mw(plan)[6:] == [300, 400]
+    if write is pypsa:
+        file["generators"] = {"coal": PYPSA_COAL | {"min_down_time": 10}}
+    else:
+        file["thermal_generators"] = {"coal": COAL | {"time_down_minimum": 10}}
+    mw = coal_mw(by_built_in_solver(inputs(file, plan, 7, 0, 500), 50))
+    measured = file | {"x-events": {"units": {"coal": [unit(7, 300, 3)]}}}
+    assert coal_mw(by_built_in_solver(inputs(measured, plan, 7, 0, 500), 50))[6:] == [300, 400]
+    expect(mw[6:] == [300, 400], mw)
 
 
 @pytest.mark.parametrize(("write", "solve"), ROUTES[:2])

@@ -8,6 +8,7 @@ from tieline.v1.border_pb2 import Answer, Brief, ConfirmTask, Task
 from tieline.v1.worker_pb2 import GetInputsResponse, Job
 
 from tests.catalogue.handmade import unit_document
+from tests.known_issues import expect, known_issue
 
 STORE = {"discharge_mw": 10, "capacity_mwh": 40, "initial_mwh": 20}
 
@@ -65,3 +66,17 @@ def test_its_request_is_the_same_whether_or_not_it_misses_a_level(demand_mw):
     stored = {"storage": {"s": STORE | {"measured": {"at": 0, "level_mwh": 20}}}}
     answer, _ = confirmed(demand_mw, shedding_price=1000, **stored)
     assert answer.wanted_step == Task.STEP_PRICED_LEVELS
+
+
+@known_issue(
+    "known issue S2971: If any area's store has a final level, each area tells the coordinator in"
+    " an update whether it would shed load, without any consent. The amounts stay in the area."
+)
+@pytest.mark.parametrize("storage", [{}, {"s": STORE}], ids=["another's level", "its own"])
+def test_nor_does_its_request_show_whether_it_sheds(storage):
+    file = {"shedding_price": 1000, "storage": storage}
+    (calm, none_mw), (short, shed_mw) = (
+        confirmed(mw, step=Task.STEP_PRICED_LEVELS, **file) for mw in (50, 150)
+    )
+    assert none_mw < 0.01 < 39 < shed_mw
+    expect(calm.wanted_step == short.wanted_step, short.wanted_step)

@@ -248,3 +248,33 @@ func TestOnlyAnAreaThatHadLeftEndsARestoreWithoutTheCoordinator(t *testing.T) {
 		s.bringBack(far[0])
 	}
 }
+
+func TestAnAreaThatHasReturnedEndsNoRestoreWithoutTheCoordinator(t *testing.T) {
+	s := newStory(t, 1)
+	s.commit(1, 1)
+	s.leave()
+	s.commit(2, 2)
+	s.wantLatest(2, s.west)
+	restore := s.backUp(s.west)
+	s.grow()
+	s.commit(3, 3)
+	s.wantLatest(3, s.west)
+	s.lose(s.west)
+	restore()
+	s.runFor(restoreTakes + 5*time.Second)
+	var waits bool
+	s.must(func() error {
+		area := s.gateway(s.west)
+		area.Store = replica{s.world, s.west, s.west.life, nil} // as its leader has it
+		return errors.Join(area.ReconcileAsFormer(ctx), store.Read(ctx, area.Store, store.Has(store.RestoredKey, &waits)))
+	})
+	s.wantNoAnswer(s.west)
+	s.bringBack(s.west)
+	s.runFor(30 * time.Second)
+	s.wantLatest(3, s.west)
+	if waits || t.Failed() {
+		t.Fatal("known issue B2974 is gone, or its story has broken")
+	}
+	t.Skip("known issue B2974: If an area has left and returned, and is restored from a backup of the time between while the " +
+		"coordinator is silent, its restore ends without any comparison. Take a backup after the return.")
+}
