@@ -4,6 +4,8 @@ import io
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
+from datetime import UTC, datetime
 from functools import cache
 from pathlib import PurePosixPath
 from typing import NamedTuple
@@ -60,7 +62,7 @@ def read_cgmes(files: dict[str, bytes], remarks: Remarks) -> Inventory:
         header, *body = read
         profile = header.fields.get("Model.profile", "")
         if "SteadyState" in profile:
-            hours.setdefault(header.fields.get("Model.scenarioTime", "")[:13], file)
+            hours.setdefault(_hour(header.fields.get("Model.scenarioTime", "")), file)
         for kind, name, fields in body:
             if kind == "TopologicalNode":
                 if "Boundary" in profile and "IdentifiedObject.name" in fields:
@@ -90,6 +92,14 @@ def read_cgmes(files: dict[str, bytes], remarks: Remarks) -> Inventory:
     for record in _records(objects):
         found.add(record)
     return found
+
+
+def _hour(time: str) -> str:
+    """In UTC, since each operator may write its own zone."""
+    with suppress(ValueError, OverflowError):
+        if (moment := datetime.fromisoformat(time)).tzinfo:
+            time = moment.astimezone(UTC).isoformat()
+    return time[:13]
 
 
 def _library_name(file: str, number: int, *, is_shared: bool) -> str:
