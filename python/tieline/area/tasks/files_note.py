@@ -13,13 +13,15 @@ from tieline.v1.worker_pb2 import GetInputsResponse
 _NOTE = re.compile(rb',"x-files":"\w+"')
 
 
-def files_note(message: GetInputsResponse, *, levels_give_way: bool) -> bytes:
-    """The coordinator compares the grid, and the validator judges the plan against the past."""
+def files_note(message: GetInputsResponse, ahead: list[int], *, levels_give_way: bool) -> bytes:
+    """The coordinator compares the grid, and the validator judges the plan against the past.
+    `ahead` has the periods of measurements, since one that comes due changes the problem."""
     files = copy(message)
     files.ClearField("brief")
     files.ClearField("base_plan_json")
     files.ClearField("rolled_from_plan_json")
     digest = sha256(files.SerializeToString(deterministic=True) + bytes([levels_give_way]))
+    digest.update(b"".join(b"%d," % period for period in ahead))
     return b',"x-files":"%b"' % digest.hexdigest()[:32].encode()
 
 

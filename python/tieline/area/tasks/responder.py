@@ -25,7 +25,7 @@ from tieline.area.tasks.plans_only import PlansOnlyTasks, PlanState
 from tieline.area.tasks.shedding_steps import Do, SheddingSteps
 from tieline.area.tasks.state import State
 from tieline.area.tasks.twinned import TwinnedTasks
-from tieline.area.tasks.unfit_openings import with_unfit_openings
+from tieline.area.tasks.unfit_openings import measured_ahead, with_unfit_openings
 from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.study import AreaFile, InputError, OwnFile, parse_area
@@ -106,7 +106,8 @@ class Responder:
 
     @cached_property
     def _files(self) -> bytes:
-        return files_note(self._message, levels_give_way=self._steps.has_levels)
+        ahead = measured_ahead(self._inputs)
+        return files_note(self._message, ahead, levels_give_way=self._steps.has_levels)
 
     def _file(self) -> AreaFile | OwnFile:
         sent = self._message

@@ -22,7 +22,7 @@ def with_unfit_openings(
     plan_json: bytes, inputs: AreaInputs, stated: Callable[[], AreaFile | OwnFile]
 ) -> bytes:
     """For a plan that is valid by `inputs`. `stated` gives its file, not yet placed in time."""
-    ahead = _measured_ahead(inputs)
+    ahead = measured_ahead(inputs)
     if not ahead and to_json(NOTE) not in plan_json:
         return plan_json
     document = from_json(plan_json)
@@ -36,7 +36,8 @@ def with_unfit_openings(
     return to_json(document | {NOTE: unfit} if unfit else document)
 
 
-def _measured_ahead(inputs: AreaInputs) -> list[int]:
+def measured_ahead(inputs: AreaInputs) -> list[int]:
+    """The periods of the measurements that only a run which opens later will count."""
     if (record := inputs.initial) is None:
         return []
     events, brief = inputs.content.events, inputs.brief
