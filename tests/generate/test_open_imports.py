@@ -31,7 +31,8 @@ def belgium_without_its_tie():
 @known_issue(
     "known issue W2950: Where a table's number equals the grid model's, `import-network` replaces"
     " it with the model's new one, and says that it was kept. So a day's limit can rise with a"
-    " tie's rating. Load the table again after a refresh."
+    " tie's rating, and a forecast's zeros with a row of `--units` that was 0."
+    " Load the table again after a refresh."
 )
 def test_a_tables_limit_stays_when_the_rating_rises(study):
     def load_table(grid):
@@ -108,3 +109,15 @@ def test_one_hour_may_be_written_in_two_zones(study, tmp_path):
     assert read(study, "grid")["ties"]["XBF"]["to"] == "FR"
     with pytest.raises(InputError, match="another hour"):
         imported(both("2030-01-31T00:30:00+01:00"), study)
+
+
+def test_an_edit_returns_although_the_outages_files_were_put_back(study):
+    imported(RAW, study)
+    edit(study, "grid", lambda grid: grid["ties"]["L-1-3-1"].update(limit_mw=90))
+    imported(changed(RAW, study, ("(180.0,200.0,0.0,0.0,0.0,0.0),1", r"\1,0")), study)
+    in_force = {path: path.read_bytes() for path in (study / "grid.json", *study.glob("areas/*"))}
+    imported(RAW, study)
+    for path, content in in_force.items():
+        path.write_bytes(content)
+    imported(RAW, study)
+    assert read(study, "grid")["ties"]["L-1-3-1"]["limit_mw"] == 90

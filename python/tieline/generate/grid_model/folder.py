@@ -6,6 +6,7 @@ import re
 from pathlib import Path
 
 from tieline.generate.grid_model.model import Document
+from tieline.generate.grid_model.outages import still_aside
 from tieline.generate.grid_model.refresh import likelier_origin
 from tieline.study import InputError
 from tieline.study.area_file import parse_area_sources
@@ -49,6 +50,7 @@ class Folder:
         for path in sorted(self.path.glob(f"{LAST}/areas/*.json")) if record else ():
             if older := self._put_back(f"areas/{path.name}").get("grid"):
                 record = likelier_origin(record, older, self.read(name))
+                record |= still_aside(record, older, self.read(name))
         return record
 
     def _put_back(self, name: str) -> Document:

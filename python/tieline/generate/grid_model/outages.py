@@ -35,6 +35,14 @@ def lifted(last: Document, edited: Document) -> Document:
     return file
 
 
+def still_aside(last: Document, older: Document, edited: Document) -> Document:
+    """What a record gains from an older one, whose outages the file may have again."""
+    waiting = {tuple(path): value for path, value in older.get(SET_ASIDE, ())}
+    waiting = {p: v for p, v in waiting.items() if has(edited, p) and at(edited, p) == 0}
+    waiting |= {tuple(path): value for path, value in last.get(SET_ASIDE, ())}
+    return {SET_ASIDE: [*waiting.items()]} if waiting else {}
+
+
 def impose(
     outages: list[Path], file: Document, last: Document, remarks: Remarks, owner: str = ""
 ) -> Document:
