@@ -168,3 +168,11 @@ Later, `-partitions` passed at 33868b8a. `faults-absent-day` **broke** *survives
 Two days at sixty areas ended unjudged, when their judge ran out of memory. [The checks of 0634bfae](checks-of-0634bfae.md) came next.
 
 Not run in this pass: `faults`, `-flips`, `-slow` and `planted`. `-day`, `-pool`, `-loops`, `-archive` and `-restores` last passed before these changes.
+
+## With the replay
+
+| Check | Result |
+|---|---|
+| `make chains` | 87 of 200 seeds ran, and 84 passed. Two failures were the judge's, and are mended. The third is W2761. |
+| `make faults-archive`, `make faults-restores` | Passed, before the last change to the archive's refill. |
+| `make faults-absent-day`, beside the whole suite on the same cores | **Failed.** It committed 21 versions in its first three minutes, and none in two minutes once the suite had begun. The harness then stopped before its last reads, which broke five more promises, *atomic* among them. Each plan that it names was served by at least one replica, and no read of one said that it was missing. |
