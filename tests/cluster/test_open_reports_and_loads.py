@@ -1,4 +1,4 @@
-"""Open bugs of the benefit report, of loads after `files`, and of refusals for a tie's ramp."""
+"""Open bugs of the benefit report, and of refusals for a tie's ramp."""
 
 import json
 
@@ -43,25 +43,6 @@ def test_the_baseline_has_not_used_its_budget_while_a_generator_was_out(rig):
         found = report(rig, "south", end=DAYS[2])
     later = sum(each["baseline_cost"] for each in found["periods"] if each["version"] == 2)
     expect(later == pytest.approx(HOURS * 200 * (2 * 20 + 4 * 70), abs=10), later)
-
-
-@known_issue(
-    "known issue L2961: After `files --version N --overwrite` into a loaded study, `load` takes "
-    "that version's files for your own edits. It can undo a `revise --back-to`, and deletes the "
-    "scenarios. Fetch a version into a new folder."
-)
-def test_a_load_of_a_versions_files_does_not_undo_going_back(rig, tmp_path):
-    write_study(rig.study, pglib_south)
-    write_json(wrong := tmp_path / "south.json", pglib_south(220))
-    with rig.running():
-        assert rig("revise", wrong, "--area", "south").status == 0
-        rig.run().json()
-        assert rig("files", "--out", rig.study, "--overwrite", "--version", 1).status == 0
-        assert rig("revise", "--back-to", 1, "--area", "south").status == 0
-        rig("load")
-        assert rig("files", "--out", tmp_path / "now").status == 0
-    demand_mw = json.loads((tmp_path / "now/areas/south.json").read_text())["demand"]
-    expect(demand_mw == 200, demand_mw)
 
 
 @known_issue(

@@ -97,6 +97,7 @@ class DailyWork:
     ) -> StoredFiles:
         """The files in force or those of a version, which it also writes as a study to `out`."""
         from tieline.client import stored_files
+        from tieline.operations.cluster.fetched import note_fetched
 
         version = None if version is None else arguments.whole("version", version, 1)
         overwrite = arguments.flag("overwrite", overwrite)
@@ -106,6 +107,7 @@ class DailyWork:
             found = stored_files.read(self.access, version)
             if out is not None:
                 found.write(Path(out), overwrite=overwrite)
+                note_fetched(self.access, Path(out), found.areas)
         return found
 
     def record_outage(

@@ -31,8 +31,7 @@ def files(
 
     found = stored_files.read(access, version)
     found.write(out, overwrite=overwrite)
-    if version is None:
-        note_fetched(access, out, [*found.revisions])
+    note_fetched(access, out, found.areas)
     lines = [f"{out} has the files {f'of version {version}' if version else 'in force'}."]
     if found.revisions:
         lines.append(f"Revisions: {', '.join(f'{a} {n}' for a, n in found.revisions.items())}.")

@@ -46,6 +46,12 @@ class StoredFiles:
     version: int = 0
     scenario: str = ""  # of that version. The files include its changes.
 
+    @property
+    def areas(self) -> list[str]:
+        """Those whose files it has."""
+        own = (name.removeprefix("areas/") for name in self.contents if name.startswith("areas/"))
+        return [name.removesuffix(".json") for name in own]
+
     def write(self, out: Path, *, overwrite: bool = False) -> None:
         """Other files in the folder stay. So does a study's own, unless it is to be overwritten."""
         written: dict[str, str] = {}
