@@ -22,6 +22,11 @@ and a button's name that matched version 10 as well as version 1. Its other fail
 
 **A wrong guess.** That every shared cluster is meant to be healthy. The tests of refounding leave theirs without files or stores on purpose, and waited two minutes each.
 
+## A test that timed the machine
+
+`test_an_engine_that_may_be_too_poor_for_a_run_is_not_passed_in_silence` failed once on busy cores. With its seed, HiGHS is slow to prove one call. At the limit of 28 s it stopped
+with a gap of 99.5%, of which `conform` rightly warned. Four processes a core repeated that. The test now lifts the limit.
+
 ## Expected failures
 
 Eighteen marks accepted any assertion. A test now states its symptom with `expect`, and a mark that accepts `AssertionError`, or is not strict, is an error.

@@ -176,3 +176,5 @@ Not run in this pass: `faults`, `-flips`, `-slow` and `planted`. `-day`, `-pool`
 | `make chains` | 87 of 200 seeds ran, and 84 passed. Two failures were the judge's, and are mended. The third is W2761. |
 | `make faults-archive`, `make faults-restores` | Passed, before the last change to the archive's refill. |
 | `make faults-absent-day`, beside the whole suite on the same cores | **Failed.** It committed 21 versions in its first three minutes, and none in two minutes once the suite had begun. The harness then stopped before its last reads, which broke five more promises, *atomic* among them. Each plan that it names was served by at least one replica, and no read of one said that it was missing. |
+| The scripts of the known losses and leaks, and of the unlisted bugs | 28 of 29 no longer show. U8 does. |
+| The suite, on busy cores | **Failed** three tests. One was outdated by B2732, one [timed the machine](a-steady-suite.md#a-test-that-timed-the-machine), and one is [W2898](bugs/w2898-an-update-beside-an-engine-is-dearer.md). |

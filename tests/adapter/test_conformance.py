@@ -2,6 +2,7 @@ import re
 from pathlib import Path
 
 import pytest
+from tieline.area.engines.own.bid_conformance import BidConformance
 from tieline.area.engines.own.conformance import examine
 from tieline.area.model.inputs import AreaInputs
 from tieline.study import load_study
@@ -139,6 +140,8 @@ def test_an_engine_that_may_be_too_poor_for_a_run_is_not_passed_in_silence(
 ) -> None:
     write_study(tmp_path, ["class"] * 2, 39, units=5, periods=4, **fields)  # type: ignore[arg-type]
     monkeypatch.setattr("random.randrange", lambda _: 0)
+    # HiGHS is slow to prove one call, which a busy machine would stop at a wide gap.
+    monkeypatch.setattr(BidConformance, "_limit_s", 600)
     examination = examine(AreaInputs.from_study(load_study(tmp_path), "class-0"))
     list(examination.findings())
     assert [words in warning for warning in examination.warnings()] == [True] * bool(words)

@@ -206,12 +206,12 @@ def test_a_single_number_always_holds_and_a_list_without_a_date_recurs(tmp_path:
     ]
 
 
-def test_a_patch_that_is_shorter_than_the_grids_lists_is_named_with_both(tmp_path: Path) -> None:
+def test_a_patch_may_be_shorter_than_a_dated_grids_lists(tmp_path: Path) -> None:
     study_of(tmp_path)
     (tmp_path / "areas/b.json").write_bytes((tmp_path / "areas/a.json").read_bytes())
     ties = {name: {"from": "a", "to": "b", "limit_mw": [9] * 6} for name in "tu"}
     grid = {"periods": 4, "start": "2030-01-01T00:00Z", "areas": ["a", "b"], "ties": ties}
     write_json(tmp_path / "grid.json", grid)
     write_json(tmp_path / "scenarios/s/grid.json", {"ties": {"t": {"limit_mw": [0] * 4}}})
-    with pytest.raises(InputError, match=r"s/grid.json: ties.u.* 6 .* ties.t.limit_mw has 4"):
-        load_study(tmp_path, "s")
+    read = load_study(tmp_path, "s").grid.ties
+    assert [read[name].limit_mw.tolist() for name in "tu"] == [[0] * 4, [9] * 4]
