@@ -9,7 +9,6 @@ from tieline.study.documents import write_json
 
 from bench.rehearsal import Setting, rehearse
 from tests.catalogue.handmade import unit_document
-from tests.known_issues import expect, known_issue
 
 START = "2030-01-31T00:00Z"
 GAS = unit_document(0, 900, 80)
@@ -46,19 +45,17 @@ def test_a_measurement_that_comes_due_is_a_change(run):
     assert plan["thermal"]["coal"]["mw"][4:] == pytest.approx([350] * 8, abs=0.5)
 
 
-@pytest.mark.long
-@known_issue(
-    "known issue W2941: If a store's `inflow_mw` is raised and the published plan stays valid, an"
-    " update can keep its levels, which spill the new water although the store has room. The next"
-    " day then opens without it. Measure the store before the roll."
+@pytest.mark.parametrize(
+    "before", [{"inflow_mw": 30}, {"capacity_mwh": 170}], ids=["more inflow", "more room"]
 )
-def test_an_update_keeps_the_water_of_a_higher_inflow(run):
-    def north(inflow_mw):
+def test_an_update_keeps_the_water_that_the_old_plan_would_spill(run, before):
+    def north(**other):
         lake = {"discharge_mw": 20, "capacity_mwh": 40_000, "initial_mwh": 50, "final_mwh": 0}
-        storage = {"lake": lake | {"inflow_mw": inflow_mw}}
+        storage = {"lake": lake | {"inflow_mw": 130} | other}
         return {"thermal_generators": {"gas": GAS}, "storage": storage}
 
-    dry, plan = run(north(30))
+    first, plan = run(north(**before))
     assert plan["storage"]["lake"]["level_mwh"][-1] == pytest.approx(170, abs=0.1)
-    level_mwh = run(north(130), dry)[1]["storage"]["lake"]["level_mwh"][-1]
-    expect(level_mwh == pytest.approx(1370, abs=0.1), level_mwh)
+    assert run(north(**before), first)[0].rounds <= 3
+    level_mwh = run(north(), first)[1]["storage"]["lake"]["level_mwh"][-1]
+    assert level_mwh == pytest.approx(1370, abs=0.1)

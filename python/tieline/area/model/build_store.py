@@ -105,11 +105,11 @@ def join_stores(
             row[start:] = ahead[name].get(key, 0)
         plans[name].level_mwh[start:] -= ahead[name].get(MISSED, 0)
         if inputs.file.storage[name].inflow_mw.any() and not inputs.program:
-            plans[name].level_mwh[start:] += _spilled_needlessly_mwh(inputs, name, plans[name])
+            plans[name].level_mwh[start:] += spilled_needlessly_mwh(inputs, name, plans[name])
     return plans
 
 
-def _spilled_needlessly_mwh(inputs: AreaInputs, name: str, plan: StorePlan) -> Floats:
+def spilled_needlessly_mwh(inputs: AreaInputs, name: str, plan: StorePlan) -> Floats:
     """By open period, in all. A solver may spill whatever is worth nothing within the horizon."""
     store, h, start = inputs.file.storage[name], hours(inputs.brief), inputs.brief.from_period
     net_mw = (

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from tieline.area.model.build_store import spilled_needlessly_mwh
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.level_price import Caps
 from tieline.area.model.plan import OVERLOAD, SHED, Plan
@@ -52,12 +53,20 @@ def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats
 
 
 def may_be_bettered(inputs: AreaInputs, plan: Plan, verdict: Verdict) -> bool:
-    """Whether an old plan misses a final level or sheds load for one, is charged for an overload
-    that has gone, or follows from an earlier release's wrong counters."""
+    """Whether an old plan misses a final level or sheds load for one, spills water for which there
+    is room, is charged for an overload that has gone, or follows from an earlier release's wrong
+    counters."""
     if inputs.caps and _passes(inputs.caps, plan, inputs.brief.from_period):
         return True
-    return verdict.misses_a_level or (
-        verdict.valid and (_overstates_overloads(inputs, plan) or _is_miscounted(inputs, plan))
+    faults = _spills, _overstates_overloads, _is_miscounted
+    return verdict.misses_a_level or (verdict.valid and any(has(inputs, plan) for has in faults))
+
+
+def _spills(inputs: AreaInputs, plan: Plan) -> bool:
+    return not inputs.own and any(
+        spilled_needlessly_mwh(inputs, name, plan.storage[name]).max() > TOLERANCE_MW
+        for name, store in inputs.file.storage.items()
+        if store.inflow_mw.any()
     )
 
 
