@@ -66,6 +66,14 @@ func (b *branch) pricesBesideProof() bool {
 	return b.run.openProof() != nil && (is[*pricing](b.Stage) || is[*planning](b.Stage))
 }
 
+// leavePricingForProof drops the areas' latest states, in which a stopping test may have replaced the bounds that all gaps count from.
+func leavePricingForProof(b *branch) stage {
+	for i, a := range b.Market.Areas {
+		a.State = b.run.Equilibrium.Proof.States[i]
+	}
+	return startProving(b)
+}
+
 // concludePricing takes in prices that have passed the stopping test.
 func (b *branch) concludePricing(e *equilibrium) event {
 	r := b.run

@@ -112,7 +112,7 @@ var transitions = []transition{
 
 	{is[*anchoring], finished, hasDearCalls, planBesideProof},
 	{is[*anchoring], finished, always, startProving},
-	{anyStage, overtaken, always, startProving},
+	{anyStage, overtaken, always, leavePricingForProof},
 
 	{is[*proving], finished, provenGoodEnough, endRun},
 	{is[*proving], finished, worthAnotherAttempt, afterProving},

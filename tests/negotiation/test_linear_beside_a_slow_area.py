@@ -8,7 +8,6 @@ from bench.rehearsal import Setting, rehearse
 from tests.differential.costs import linear_trial
 from tests.differential.lumpy import LumpyDraw
 from tests.differential.trial import central_cost
-from tests.known_issues import expect, known_issue
 
 
 @pytest.mark.parametrize(
@@ -32,22 +31,13 @@ def test_the_first_attempt_reaches_the_optimum(seed, scarce, tmp_path, negotiato
 
 @pytest.mark.parametrize(
     "seed",
-    [170121, 830433, 830626],
+    [170121, 170134, 830433, 830626],
     ids=[
         "the version's bound was at loose prices",
+        "a stopping test replaces the bounds beside the search",
         "the version needed no search",
         "the search begins at prices that swell the value traded",
     ],
 )
 def test_an_update_is_no_dearer_than_a_first_run(seed, tmp_path, negotiator):
     assert list(dict(linear_trial(seed, tmp_path, negotiator))) == ["published"]
-
-
-@known_issue(
-    "known issue W2898: Beside an engine that proves no bound, the update of a tiny linear study"
-    " can be 1.5% of the value traded dearer than a first run on the same files."
-)
-def test_nor_if_the_root_of_the_search_takes_many_rounds(tmp_path, negotiator):
-    findings = dict(linear_trial(170134, tmp_path, negotiator))
-    assert findings.keys() - {"dearer when warm"} == {"published"}, findings
-    expect("dearer when warm" not in findings, findings)
