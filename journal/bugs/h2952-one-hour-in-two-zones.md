@@ -11,6 +11,6 @@
 
 **Fix.** It compares them in UTC.
 
-**Test.** `test_one_hour_may_be_written_in_two_zones` in `tests/generate/test_open_imports.py`.
+**Test.** `test_one_hour_may_be_written_in_two_zones` in `tests/generate/test_import_refresh.py`.
 
 **Cost.** None.

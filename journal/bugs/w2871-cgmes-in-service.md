@@ -11,7 +11,7 @@ switches in the study that its steady state has out of service. One of the gener
 that ends at a substation's node.
 
 **Fix.** Whatever the file has out of service is switched off in the library's network, or removed and named if no
-switch can do that.
+switch can do that. Since [W2951](w2951-a-tie-that-is-not-in-service.md) a CGMES branch's terminals are opened in the files instead.
 
 A unit that is not `inService` is always left out, since a disconnected one could start.
 

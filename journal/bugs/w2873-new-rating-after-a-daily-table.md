@@ -10,7 +10,7 @@ import only named the conflict.
 **Cause.** The table had made the limit a list, and the merge took the whole list for an edit.
 
 **Fix.** The file notes such a list's usual value. If that was the last import's, the periods that have it follow the
-model, as does the note.
+model, as does the note. That guess caused [W2950](w2950-a-refresh-replaces-a-tables-number.md), and the note now names the periods.
 
 A row of `--units` was ignored in the same way for a renewable or a store with a forecast, and now sets the usual value too.
 

@@ -10,7 +10,8 @@
 **Cause.** A half without a bus was left out, so nothing said that the tie was open.
 
 **Fix.** An open half stays in its operator's border, at a bus of its voltage level or else of the operator's main area.
-A tie that is a plain branch of a shared file, imported with `--only`, still needs both operators to refresh.
+A tie that is a plain branch of a shared file, imported with `--only`, needed both operators to refresh until
+[W2867](w2867-dead-ends-and-an-older-grid.md) was fixed.
 
 A spare open line also no longer takes the place of the neighbour's open half.
 

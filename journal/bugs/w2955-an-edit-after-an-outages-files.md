@@ -9,8 +9,8 @@ the 90 back. Before that was loaded, `files --overwrite` restored the outage's f
 
 **Cause.** The grid's record is pieced together from the last import's and the older one's, and lacked the edits that the older had set aside.
 
-**Fix.** It keeps those at which the file has 0.
+**Fix.** It first kept those at which the file had 0. Since [W2867](w2867-dead-ends-and-an-older-grid.md) the grid names its import, whose whole record is used.
 
-**Test.** `test_an_edit_returns_although_the_outages_files_were_put_back` in `tests/generate/test_open_imports.py`.
+**Test.** `test_an_edit_returns_although_the_outages_files_were_put_back` in `tests/generate/test_import_refresh.py`.
 
 **Cost.** None.

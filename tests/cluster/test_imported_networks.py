@@ -56,7 +56,8 @@ def test_the_pilots_page_leads_to_a_schedule(tmp_path, monkeypatch):
         (file := tmp_path / "be.uct").write_text(file.read_text().replace("   2000", "   2200"))
         assert tieline("import-network", file, held).status == 0
         after = load_study(held)
-        assert after.grid.message() == before.grid.message()
+        (grid := before.grid.message()).import_stamp = after.grid.message().import_stamp
+        assert after.grid.message() == grid
         old, new = (json.loads(study.area_json["BE"]) for study in (before, after))
         assert new.pop("network")["lines"] != old.pop("network")["lines"]
         assert new == old | {"x-import": new["x-import"]}

@@ -4,8 +4,10 @@ import json
 import re
 from pathlib import Path
 
+from tieline.client.stored_files import StoredFiles
 from tieline.generate.grid_model import Choices, import_network
 from tieline.study import load_study
+from tieline.study.grid_document import grid_document
 
 MODELS = Path(__file__).with_name("models")
 RAW, BE, FR, BOTH = (MODELS / name for name in ("two-areas.raw", "be.uct", "fr.uct", "both.uct"))
@@ -44,3 +46,10 @@ def changed(file, study, *replacements):
 
 def contents(study):
     return {path: path.read_bytes() for path in study.rglob("*") if path.is_file()}
+
+
+def fetch(study):
+    """What `tieline files` would write, if the study were loaded as it is now."""
+    files = {f"areas/{path.name}": path.read_bytes() for path in study.glob("areas/*.json")}
+    files["grid.json"] = json.dumps(grid_document(load_study(study).grid.message())).encode()
+    return StoredFiles(files, [])

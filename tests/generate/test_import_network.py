@@ -1,6 +1,5 @@
 """`import-network` as operators use it. test_imported_flows.py checks the physics."""
 
-import json
 import math
 import re
 import shutil
@@ -12,14 +11,24 @@ from unittest.mock import ANY
 
 import numpy as np
 import pytest
-from tieline.client.stored_files import StoredFiles
 from tieline.generate.grid_model import Choices, import_network
 from tieline.generate.grid_model.raw import read_raw
 from tieline.study import InputError, load_study
-from tieline.study.grid_document import grid_document
-from tieline.study.usual_values import NOTE, at, notes_on, usual_values
+from tieline.study.usual_values import NOTE, Note, at, notes_on, usual_values
 
-from tests.generate.imports import BE, BOTH, FR, RAW, changed, contents, edit, imported, named, read
+from tests.generate.imports import (
+    BE,
+    BOTH,
+    FR,
+    RAW,
+    changed,
+    contents,
+    edit,
+    fetch,
+    imported,
+    named,
+    read,
+)
 
 powsybl = pytest.importorskip("pypowsybl")
 pytestmark = pytest.mark.filterwarnings("ignore:Column .* is deprecated")
@@ -382,13 +391,6 @@ def test_operators_cannot_be_confused(study):
     assert contents(study) == before
 
 
-def fetch(study):
-    """What `tieline files` would write, if the study were loaded as it is now."""
-    files = {f"areas/{path.name}": path.read_bytes() for path in study.glob("areas/*.json")}
-    files["grid.json"] = json.dumps(grid_document(load_study(study).grid.message())).encode()
-    return StoredFiles(files, [])
-
-
 LINE_DERATED = "^(1,2,.*)0.0,600.0", r"\g<1>0.0,450.0"
 SHIFTED = ",3.0,250.0", ",5.0,250.0"
 
@@ -423,7 +425,7 @@ def test_an_edit_back_to_an_older_imports_value_stays_and_is_named(study):
 def test_a_new_rating_holds_in_the_periods_that_no_table_has_set(study):
     def narrow(grid):
         grid["ties"]["L-1-3-1"]["limit_mw"] = [150, 100]
-        grid[NOTE] = notes_on(grid, {("ties", "L-1-3-1", "limit_mw"): 150})
+        grid[NOTE] = notes_on(grid, {("ties", "L-1-3-1", "limit_mw"): Note(150, frozenset({0}))})
 
     imported(RAW, study, periods=2, start=datetime(2030, 1, 31, tzinfo=UTC))
     edit(study, "grid", narrow)
@@ -437,7 +439,7 @@ def test_a_new_rating_holds_in_the_periods_that_no_table_has_set(study):
 def test_a_row_holds_in_the_periods_that_no_forecast_has_set(study):
     def forecast(area):
         area[path[0]][path[1]][path[2]] = [300, 120]
-        area[NOTE] = notes_on(area, {path: 300})
+        area[NOTE] = notes_on(area, {path: Note(300, frozenset({0}))})
 
     path, table = (
         ("renewable_generators", "B3-G1", "power_output_maximum"),

@@ -7,7 +7,7 @@ import pytest
 from tieline.study import InputError
 from tieline.study.documents import Source
 from tieline.study.grid_file import parse_grid
-from tieline.study.usual_values import NOTE, notes_on
+from tieline.study.usual_values import NOTE, Note, notes_on
 
 
 def patched(t_mw, u_mw, *, usual_mw=None):
@@ -16,7 +16,7 @@ def patched(t_mw, u_mw, *, usual_mw=None):
     ties = {"t": tie | {"limit_mw": t_mw}, "u": tie}
     grid = {"start": "2040-01-01T00:00Z", "periods": 2, "areas": ["a", "b"], "ties": ties}
     if usual_mw:
-        grid[NOTE] = notes_on(grid, {("ties", "t", "limit_mw"): usual_mw})
+        grid[NOTE] = notes_on(grid, {("ties", "t", "limit_mw"): Note(usual_mw)})
     patch = {"ties": {"u": {"limit_mw": u_mw}}}
     read = parse_grid(*(Source("grid.json", json.dumps(each).encode()) for each in (grid, patch)))
     return read, read.patch_message(patch)

@@ -35,7 +35,7 @@ var shown = fieldsOf(map[string]string{
 	"GetTimetableResponse":           `timetable next slots`,
 	"GetTraceResponse":               `run samples thinned redacted`,
 	"Grid": `periods period_minutes areas ties start stated_reverse_limits outages leaving_areas former_areas
-		forgotten_outages marked_outages ties_before listed_series day rolled kept_ties kept_version limits gate_closure_minutes`,
+		forgotten_outages marked_outages ties_before listed_series day rolled kept_ties kept_version limits gate_closure_minutes import_stamp`,
 	"Improvement":           `gap gap_share most_time`,
 	"Limit":                 `name ties net_exports limit_mw`,
 	"Limit.Weight":          `name series`,
@@ -68,7 +68,7 @@ var shown = fieldsOf(map[string]string{
 	"TieLimits":         `scenario periods period_ms ties`,
 	"TieLimits.Tie":     `name from_area to_area limit_mw reverse_limit_mw forced_mw has_reactance loss_factor`,
 	"TieOutage":         `tie from until from_period until_period booked`,
-	"TieSeries":         `tie field limit usual`,
+	"TieSeries":         `tie field limit usual unset_periods implied`,
 	"Timetable":         `day_ahead_closes day_ahead_takes intraday_every day improvement allow_hold day_ahead_zone`,
 })
 

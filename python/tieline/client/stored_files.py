@@ -25,6 +25,7 @@ from tieline.study.grid_document import (
     with_notes_of,
 )
 from tieline.study.grid_file import parse_grid
+from tieline.study.usual_values import STAMP
 from tieline.v1.coordinator_pb2 import Grid
 
 log = logging.getLogger(__name__)
@@ -62,7 +63,8 @@ class StoredFiles:
         new = self.contents
         seen_by = json.loads(new["grid.json"]).get(SEEN_BY)
         if seen_by and (whole := _whole_grid(out / "grid.json")):
-            if as_seen_by(seen_by, whole) == json.loads(new["grid.json"]):
+            any_import = {STAMP: None}  # Each operator's own import may have made the same grid.
+            if as_seen_by(seen_by, whole) | any_import == json.loads(new["grid.json"]) | any_import:
                 if any(is_public(name) and name != "grid.json" for name in old):
                     log.warning(_PATCHES_STAY)
                 old = {name: path for name, path in old.items() if not is_public(name)}

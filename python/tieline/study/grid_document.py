@@ -11,7 +11,7 @@ from tieline.study.errors import InputError
 from tieline.study.fields import LARGEST_NUMBER
 from tieline.study.shared_limit import KINDS
 from tieline.study.times import time_text
-from tieline.study.usual_values import NOTE, Document, Path, Usual, notes_on
+from tieline.study.usual_values import NOTE, STAMP, Document, Note, Path, notes_on, unset_periods
 from tieline.v1.border_pb2 import Tie
 from tieline.v1.coordinator_pb2 import Grid, GridPatch, Limit, LimitPatch, TieSeries
 
@@ -44,12 +44,14 @@ def grid_document(grid: Grid) -> Document:
         }
     if grid.limits:
         document["limits"] = {limit.name: _limit(limit) for limit in grid.limits}
-    usual: dict[Path, Usual] = {
-        ("ties", each.tie, each.field): _plain(each.usual)
-        for each in grid.listed_series
-        if each.HasField("usual") and each.field in document["ties"].get(each.tie, ())
-    }
-    return document | ({NOTE: notes_on(document, usual)} if usual else {})
+    if grid.import_stamp:
+        document[STAMP] = f"{grid.import_stamp:016x}"
+    notes = dict[Path, Note]()
+    for each in (each for each in grid.listed_series if each.HasField("usual")):
+        if series := document["ties"].get(each.tie, {}).get(each.field):
+            unset = unset_periods(each.unset_periods, series, each.usual)
+            notes["ties", each.tie, each.field] = Note(_plain(each.usual), unset, each.implied)
+    return document | ({NOTE: notes_on(document, notes)} if notes else {})
 
 
 def is_implied(field: str, value: object) -> bool:
@@ -58,13 +60,15 @@ def is_implied(field: str, value: object) -> bool:
 
 
 def with_notes_of(own: Document, grid: Document) -> Document:
-    """The coordinator keeps none of a file's notes, so a grid from it takes those of `own`."""
+    """The coordinator keeps none of a user's notes, so a grid from it takes those of `own`."""
 
     def notes(part: object) -> Document:
         fields = part if isinstance(part, dict) else {}
         return {k: v for k, v in fields.items() if k.startswith(COMMENT_PREFIX)}
 
-    grid = grid | {key: note for key, note in notes(own).items() if key not in (NOTE, SEEN_BY)}
+    grid = grid | {
+        key: note for key, note in notes(own).items() if key not in (NOTE, STAMP, SEEN_BY)
+    }
     for kind in ("ties", "limits"):
         if kind in grid and isinstance(parts := own.get(kind), dict):
             grid[kind] = {name: part | notes(parts.get(name)) for name, part in grid[kind].items()}

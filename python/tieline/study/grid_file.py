@@ -1,5 +1,6 @@
 """grid.json: the public part of a study."""
 
+import re
 from collections.abc import Callable
 from datetime import datetime
 from itertools import product
@@ -31,7 +32,16 @@ from tieline.study.network import SMALLEST_REACTANCE
 from tieline.study.shared_limit import Limit
 from tieline.study.timeline import Timeline
 from tieline.study.times import DAY_MS, unix_ms
-from tieline.study.usual_values import Path, at, put, usual_values
+from tieline.study.usual_values import (
+    STAMP,
+    Note,
+    Path,
+    at,
+    notes_of,
+    periods_text,
+    put,
+    usual_values,
+)
 from tieline.v1 import border_pb2, coordinator_pb2
 
 _SERIES = ("limit_mw", "reverse_limit_mw", "ramp_mw", "emergency_limit_mw", "shift_degrees")
@@ -170,6 +180,9 @@ class GridFile(Frame):
     _longer_limits: dict[str, Limit] = PrivateAttr(default_factory=dict)
     # By tie and field: what holds wherever a list has no number. See usual_values.py.
     _usual: dict[tuple[str, str], float] = PrivateAttr(default_factory=dict)
+    # The coordinator keeps these for `import-network`.
+    _notes: dict[Path, Note] = PrivateAttr(default_factory=dict)
+    _import_stamp: int = PrivateAttr(default=0)
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -319,7 +332,13 @@ class GridFile(Frame):
             limits=[self._stated_limits[name].message(name) for name in sorted(self.limits)],
             listed_series=[listed for listed in self.lists() if listed.tie],
             stated_reverse_limits=[n for n, tie in self.ties.items() if tie.states_reverse_limit],
+            import_stamp=self._import_stamp,
         )
+        for listed in grid.listed_series:
+            note = self._notes.get(("ties", listed.tie, listed.field))
+            if note and note.value is not None:
+                listed.usual, listed.implied = note.value, note.is_implied
+                listed.unset_periods = periods_text(note.unset)
         if self.start:
             grid.start.FromDatetime(self.start)
         return grid
@@ -413,9 +432,13 @@ def parse_grid(source: Source, patch: Source | None = None) -> GridFile:
         even = _evened(document, frame.periods) if patch and frame.start else document
         periods = _dated_length(even, frame.periods) if frame.start else frame.periods
         grid = GridFile.model_validate(even, context={"periods": periods})
-        for path, usual in usual_values(document).items() if frame.start else ():
-            if len(path) == 3 and path[0] == "ties" and isinstance(usual, int | float):
-                grid._usual[path[1], path[2]] = usual
+        for path, note in notes_of(document).items():
+            if len(path) == 3 and path[0] == "ties" and isinstance(note.value, int | float):
+                grid._notes[path] = note
+                if frame.start:
+                    grid._usual[path[1], path[2]] = note.value
+        if re.fullmatch("[0-9a-f]{16}", stamp := str(document.get(STAMP))):
+            grid._import_stamp = int(stamp, 16)
         return grid.with_first_horizon()
 
     grid = parse(validate, source, patch)

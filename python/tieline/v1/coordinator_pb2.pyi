@@ -49,12 +49,15 @@ class Grid(_message.Message):
     KEPT_VERSION_FIELD_NUMBER: _builtins.int
     LIMITS_FIELD_NUMBER: _builtins.int
     GATE_CLOSURE_MINUTES_FIELD_NUMBER: _builtins.int
+    IMPORT_STAMP_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
     kept_version: _builtins.int
     """Only in `next_grid`: the version of which the run would keep some periods, or 0."""
     gate_closure_minutes: _builtins.float
     """In a study with times, a version changes no period that begins sooner than this after its decision."""
+    import_stamp: _builtins.int
+    """Names the `import-network` that grid.json descends from, as its `x-import` does, or is 0. The coordinator only keeps it."""
     @_builtins.property
     def areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -137,10 +140,11 @@ class Grid(_message.Message):
         kept_version: _builtins.int = ...,
         limits: _abc.Iterable[Global___Limit] | None = ...,
         gate_closure_minutes: _builtins.float = ...,
+        import_stamp: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "forgotten_outages", b"forgotten_outages", "rolled", b"rolled", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "gate_closure_minutes", b"gate_closure_minutes", "kept_ties", b"kept_ties", "kept_version", b"kept_version", "leaving_areas", b"leaving_areas", "limits", b"limits", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "rolled", b"rolled", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "gate_closure_minutes", b"gate_closure_minutes", "import_stamp", b"import_stamp", "kept_ties", b"kept_ties", "kept_version", b"kept_version", "leaving_areas", b"leaving_areas", "limits", b"limits", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "rolled", b"rolled", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -244,13 +248,21 @@ class TieSeries(_message.Message):
     FIELD_FIELD_NUMBER: _builtins.int
     LIMIT_FIELD_NUMBER: _builtins.int
     USUAL_FIELD_NUMBER: _builtins.int
+    UNSET_PERIODS_FIELD_NUMBER: _builtins.int
+    IMPLIED_FIELD_NUMBER: _builtins.int
     tie: _builtins.str
     field: _builtins.str
     """`limit_mw`, `reverse_limit_mw` or `ramp_mw`."""
     limit: _builtins.str
     """In place of `tie`, for a series of a Limit. `field` may then also be `ties.<tie>` or `net_exports.<area>`."""
     usual: _builtins.float
-    """Only in a dated grid's `listed_series`: the number that holds wherever this list has none, so that it never ends."""
+    """Only in a grid's `listed_series`: the series' one number before a table made it a list. In a dated grid it holds wherever the
+    list has none, so that it never ends.
+    """
+    unset_periods: _builtins.str
+    """Beside `usual`, and only kept for `import-network`: the periods that no table has set, such as `0-5,9`."""
+    implied: _builtins.bool
+    """Likewise: whether grid.json had left the field out, so that `usual` is its default."""
     def __init__(
         self,
         *,
@@ -258,10 +270,12 @@ class TieSeries(_message.Message):
         field: _builtins.str = ...,
         limit: _builtins.str = ...,
         usual: _builtins.float | None = ...,
+        unset_periods: _builtins.str = ...,
+        implied: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_usual", b"_usual", "usual", b"usual"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_usual", b"_usual", "field", b"field", "limit", b"limit", "tie", b"tie", "usual", b"usual"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_usual", b"_usual", "field", b"field", "implied", b"implied", "limit", b"limit", "tie", b"tie", "unset_periods", b"unset_periods", "usual", b"usual"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__usual: _TypeAlias = _typing.Literal["usual"]  # noqa: Y015
     _WhichOneofArgType__usual: _TypeAlias = _typing.Literal["_usual", b"_usual"]  # noqa: Y015

@@ -365,8 +365,10 @@ type Grid struct {
 	Limits []*Limit `protobuf:"bytes,90,rep,name=limits,proto3" json:"limits,omitempty"`
 	// In a study with times, a version changes no period that begins sooner than this after its decision.
 	GateClosureMinutes float64 `protobuf:"fixed64,94,opt,name=gate_closure_minutes,json=gateClosureMinutes,proto3" json:"gate_closure_minutes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Names the `import-network` that grid.json descends from, as its `x-import` does, or is 0. The coordinator only keeps it.
+	ImportStamp   uint64 `protobuf:"fixed64,95,opt,name=import_stamp,json=importStamp,proto3" json:"import_stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grid) Reset() {
@@ -532,6 +534,13 @@ func (x *Grid) GetGateClosureMinutes() float64 {
 	return 0
 }
 
+func (x *Grid) GetImportStamp() uint64 {
+	if x != nil {
+		return x.ImportStamp
+	}
+	return 0
+}
+
 // Limit bounds a weighted sum of ties' flows and areas' net exports from above. Unlike a tie's, each of its
 // series is either one number, which always holds, or a list.
 type Limit struct {
@@ -666,8 +675,13 @@ type TieSeries struct {
 	Field string `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
 	// In place of `tie`, for a series of a Limit. `field` may then also be `ties.<tie>` or `net_exports.<area>`.
 	Limit string `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Only in a dated grid's `listed_series`: the number that holds wherever this list has none, so that it never ends.
-	Usual         *float64 `protobuf:"fixed64,4,opt,name=usual,proto3,oneof" json:"usual,omitempty"`
+	// Only in a grid's `listed_series`: the series' one number before a table made it a list. In a dated grid it holds wherever the
+	// list has none, so that it never ends.
+	Usual *float64 `protobuf:"fixed64,4,opt,name=usual,proto3,oneof" json:"usual,omitempty"`
+	// Beside `usual`, and only kept for `import-network`: the periods that no table has set, such as `0-5,9`.
+	UnsetPeriods string `protobuf:"bytes,5,opt,name=unset_periods,json=unsetPeriods,proto3" json:"unset_periods,omitempty"`
+	// Likewise: whether grid.json had left the field out, so that `usual` is its default.
+	Implied       bool `protobuf:"varint,6,opt,name=implied,proto3" json:"implied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,6 +742,20 @@ func (x *TieSeries) GetUsual() float64 {
 		return *x.Usual
 	}
 	return 0
+}
+
+func (x *TieSeries) GetUnsetPeriods() string {
+	if x != nil {
+		return x.UnsetPeriods
+	}
+	return ""
+}
+
+func (x *TieSeries) GetImplied() bool {
+	if x != nil {
+		return x.Implied
+	}
+	return false
 }
 
 // SeriesEnd says when a public series runs out.
@@ -5070,7 +5098,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xcb\x06\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xee\x06\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -5092,7 +5120,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\tkept_ties\x18P \x03(\tR\bkeptTies\x12!\n" +
 	"\fkept_version\x18Q \x01(\x04R\vkeptVersion\x12)\n" +
 	"\x06limits\x18Z \x03(\v2\x11.tieline.v1.LimitR\x06limits\x120\n" +
-	"\x14gate_closure_minutes\x18^ \x01(\x01R\x12gateClosureMinutesJ\x04\b4\x105\"\xd5\x01\n" +
+	"\x14gate_closure_minutes\x18^ \x01(\x01R\x12gateClosureMinutes\x12!\n" +
+	"\fimport_stamp\x18_ \x01(\x06R\vimportStampJ\x04\b4\x105\"\xd5\x01\n" +
 	"\x05Limit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x04ties\x18\x02 \x03(\v2\x18.tieline.v1.Limit.WeightR\x04ties\x129\n" +
@@ -5104,12 +5133,14 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06series\x18\x02 \x03(\x01R\x06series\"<\n" +
 	"\vShadowPrice\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\tR\x05limit\x12\x17\n" +
-	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\"n\n" +
+	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\"\xad\x01\n" +
 	"\tTieSeries\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\tR\x05limit\x12\x19\n" +
-	"\x05usual\x18\x04 \x01(\x01H\x00R\x05usual\x88\x01\x01B\b\n" +
+	"\x05usual\x18\x04 \x01(\x01H\x00R\x05usual\x88\x01\x01\x12#\n" +
+	"\runset_periods\x18\x05 \x01(\tR\funsetPeriods\x12\x18\n" +
+	"\aimplied\x18\x06 \x01(\bR\aimpliedB\b\n" +
 	"\x06_usual\"\x84\x01\n" +
 	"\tSeriesEnd\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12-\n" +

@@ -58,7 +58,7 @@ func Place(grid *pb.Grid, request *pb.SubmitRunRequest, latest publish.Base) (*p
 
 func gridOver(grid *pb.Grid, start *timestamppb.Timestamp) *pb.Grid {
 	placed := proto.CloneOf(grid)
-	if placed.Start, placed.ListedSeries, placed.Rolled = start, nil, nil; start == nil {
+	if placed.Start, placed.ListedSeries, placed.Rolled, placed.ImportStamp = start, nil, nil, 0; start == nil {
 		return placed
 	}
 	for k, tie := range grid.Ties {

@@ -5,7 +5,8 @@ from collections.abc import Iterable, Mapping
 
 from tieline.generate.grid_model.areas import Area
 from tieline.generate.grid_model.model import BASE_MVA, Document, Remarks
-from tieline.generate.grid_model.refresh import merged, replace_usual_value
+from tieline.generate.grid_model.refresh import Descent, merged, recorded
+from tieline.generate.grid_model.tables import Table, fill
 from tieline.generate.grid_model.units import (
     RENEWABLE,
     STORE_FIELDS,
@@ -14,7 +15,7 @@ from tieline.generate.grid_model.units import (
     UnitRow,
     unit_document,
 )
-from tieline.study.usual_values import usual_values
+from tieline.study.usual_values import Note, at, notes_of
 
 LEFT_OUT = "x-left_out"  # keeps the data of units that the latest model lacks, until they return
 
@@ -66,10 +67,10 @@ def with_rows(units: Units, rows: Units, remarks: Remarks) -> Units:
 
 def follow_rows(file: Document, rows: Units) -> None:
     """A row's number holds in the periods that no forecast has set."""
-    for path, usual in usual_values(file).items():
+    for path, note in notes_of(file).items():
         table, stated = rows.get(path[1], ("", {})) if len(path) == 3 else ("", {})
         if table == path[0] and path[2] in stated:
-            replace_usual_value(file, path, usual, stated[path[2]])
+            fill(file, path, Table(at(file, path), Note(stated[path[2]], note.unset)))
 
 
 def from_model(area: Area, units: Units, remarks: Remarks) -> Document:
@@ -110,8 +111,9 @@ def from_model(area: Area, units: Units, remarks: Remarks) -> Document:
     }
 
 
-def refreshed(last: Document, edited: Document, new: Document, kept: list[str]) -> Document:
-    """Without its units, which may have moved to another of the operator's areas."""
+def refreshed(descent: Descent, new: Document, kept: list[str]) -> tuple[Document, Document]:
+    """The file and its record. The file lacks its units, which may have moved to another area."""
+    last, edited = descent.last, descent.edited
 
     def bare(file: Document) -> Document:
         return {
@@ -127,7 +129,8 @@ def refreshed(last: Document, edited: Document, new: Document, kept: list[str]) 
     if shares(edited) != shares(last):  # They sum to 1, so they are kept all together.
         own = {bus: share for bus, share in shares(edited).items() if share}
         file["network"]["load_share"] = dict.fromkeys(shares(new), 0) | own
-    return file | {"thermal_generators": {}, RENEWABLE: dict(new[RENEWABLE])}
+    record = recorded(last, bare(edited), new, is_known=descent.is_known)
+    return file | {"thermal_generators": {}, RENEWABLE: dict(new[RENEWABLE])}, record
 
 
 def place_units(files: Mapping[str, Document], units: Units, home: str, remarks: Remarks) -> None:

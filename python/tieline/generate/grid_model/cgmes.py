@@ -41,6 +41,10 @@ _FIELDS = {
 }
 # pypowsybl drops a whole link that has a smoothing reactor, but reads one with a switch.
 _SERIES_DEVICE = re.compile(rb":DCSeriesDevice(?=[\s>])")
+# A terminal's identifier, and all up to its state.
+_TERMINAL = re.compile(
+    rb"""(:Terminal\s[^>]*?["']([^"']*)["'](?:(?!:Terminal[\s>]).)*?\.connected>)\s*true""", re.S
+)
 _UNREAD = "Diagram", "Geographical", "Dynamics", "StateVariables"  # profiles
 
 Fields = dict[str, str]
@@ -91,7 +95,28 @@ def read_cgmes(files: dict[str, bytes], remarks: Remarks) -> Inventory:
             fields.pop("Equipment.inService", None)
     for record in _records(objects):
         found.add(record)
+    if opened := _terminals_out_of_service(objects):
+        found.files = {name: _with_open(opened, content) for name, content in found.files.items()}
     return found
+
+
+def _terminals_out_of_service(objects: dict[str, Fields]) -> set[str]:
+    """pypowsybl overlooks `inService`, and cannot open a branch later that has no breaker."""
+    return {
+        name
+        for name, fields in objects.items()
+        if (owner := objects.get(fields.get("Terminal.ConductingEquipment", ""), {}))
+        if owner.get("kind") in (*_BRANCHES, *_CONVERTERS)
+        if owner.get("Equipment.inService") == "false"
+    }
+
+
+def _with_open(terminals: set[str], content: bytes) -> bytes:
+    def restated(match: re.Match[bytes]) -> bytes:
+        name = _identifier(match[2].decode(errors="replace"))
+        return match[1] + b"false" if name in terminals else match[0]
+
+    return _TERMINAL.sub(restated, content) if b".connected>" in content else content
 
 
 def _hour(time: str) -> str:

@@ -3,26 +3,29 @@
 import hashlib
 import json
 import re
+from copy import deepcopy
 from pathlib import Path
 
 from tieline.generate.grid_model.model import Document
-from tieline.generate.grid_model.outages import still_aside
-from tieline.generate.grid_model.refresh import likelier_origin
+from tieline.generate.grid_model.outages import lift
+from tieline.generate.grid_model.refresh import Descent
+from tieline.generate.grid_model.tables import taken_off
+from tieline.generate.grid_model.units import TABLES
 from tieline.study import InputError
 from tieline.study.area_file import parse_area_sources
 from tieline.study.documents import Source, write_in_study
 from tieline.study.folder import brief_of
 from tieline.study.grid_file import parse_grid
+from tieline.study.usual_values import STAMP
 
 LAST = ".imported"  # has each file as the last import made it, before the operator's data
-# An area's file names the import that it descends from, since `tieline files` may put back an
-# older one. Its values alone would not tell that from an edit.
-STAMP = "x-import"
 _EARLIER, _MOST_EARLIER = f"{LAST}/earlier", 5  # the records that later imports have replaced
 
 
-def stamp(*made: object) -> str:
-    return hashlib.sha256(json.dumps(made).encode()).hexdigest()[:16]
+def stamp(file: Document, record: Document) -> None:
+    """Have a file name its import, since `tieline files` may put back an older one. Its values
+    alone would not tell that from an edit."""
+    file[STAMP] = record[STAMP] = hashlib.sha256(json.dumps(record).encode()).hexdigest()[:16]
 
 
 class Folder:
@@ -41,24 +44,18 @@ class Folder:
 
     def last(self, name: str) -> Document:
         """The record of the import that the file descends from."""
-        if not self.read(name):
-            return {}
-        record = self.read(f"{LAST}/{name}")
-        if name != "grid.json":
-            return self._put_back(name).get("area") or record
-        # The coordinator keeps no note, so the areas' files say which older grid this may be.
-        for path in sorted(self.path.glob(f"{LAST}/areas/*.json")) if record else ():
-            if older := self._put_back(f"areas/{path.name}").get("grid"):
-                record = likelier_origin(record, older, self.read(name))
-                record |= still_aside(record, older, self.read(name))
-        return record
-
-    def _put_back(self, name: str) -> Document:
-        """The records of an area's file and of its grid, if the file is older than the last."""
         file, record = self.read(name), self.read(f"{LAST}/{name}")
-        if not (file and record) or file.get(STAMP) == record.get(STAMP):
+        if not (file and record):
             return {}
-        return self.read(_earlier(name, file))
+        is_latest = file.get(STAMP) == record.get(STAMP)
+        return record if is_latest else self.read(_earlier(name, file)) or record
+
+    def descent(self, name: str) -> Descent:
+        """It may be changed. Units' forecasts stay in it, since no merge touches units."""
+        edited, tables = taken_off(self.read(name), TABLES.values())
+        lift(last := deepcopy(self.last(name)), edited)
+        stamps = last.pop(STAMP, None), edited.pop(STAMP, None)
+        return Descent(last, edited, tables, stamps[0] is not None and stamps[0] == stamps[1])
 
     def put(self, name: str, document: Document, made: Document | None = None) -> None:
         self.new[name] = document
@@ -66,8 +63,7 @@ class Folder:
         if made is not None:
             self.contents[f"{LAST}/{name}"] = json.dumps(made).encode()
             if (record := self.read(f"{LAST}/{name}")) and record.get(STAMP) != made.get(STAMP):
-                both = {"area": record, "grid": self.read(f"{LAST}/grid.json")}
-                self.contents[_earlier(name, record)] = json.dumps(both).encode()
+                self.contents[_earlier(name, record)] = json.dumps(record).encode()
 
     def gains(self, name: str, field: str) -> bool:
         return field in self.new[name] and field not in self.read(name)
@@ -86,8 +82,8 @@ class Folder:
         try:
             for name in sorted(self.contents, key=lambda name: name.startswith(LAST)):
                 write_in_study(self.path, name, self.contents[name].removesuffix(b"\n") + b"\n")
-            for area in self.path.glob(f"{_EARLIER}/*"):
-                records = sorted(area.glob("*.json"), key=lambda path: path.stat().st_mtime_ns)
+            for file in self.path.glob(f"{_EARLIER}/**/"):
+                records = sorted(file.glob("*.json"), key=lambda path: path.stat().st_mtime_ns)
                 for record in records[:-_MOST_EARLIER]:
                     record.unlink()
         except OSError as error:
@@ -96,4 +92,4 @@ class Folder:
 
 def _earlier(name: str, stamped: Document) -> str:
     digits = re.sub("[^0-9a-f]", "", str(stamped.get(STAMP, "")))[:16]
-    return f"{_EARLIER}/{Path(name).stem}/{digits or 'unstamped'}.json"
+    return f"{_EARLIER}/{name.removesuffix('.json')}/{digits or 'unstamped'}.json"

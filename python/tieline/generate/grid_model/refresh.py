@@ -4,13 +4,26 @@ This is a three-way merge of the file as it is, with what the last import and th
 """
 
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 from tieline.generate.grid_model.model import OUTSIDE, Document
+from tieline.generate.grid_model.tables import Tables
 from tieline.study.grid_document import is_implied
-from tieline.study.usual_values import NOTE, Path, Usual, at, has, notes_on, put, usual_values
 
+OPERATORS = "x-operators"  # in the grid's record: by area, the main one of its operator
+# A record has this in place of the model's value where the operator has given the same. Without it
+# the next import would take that value for the model's.
+EDITED = "edited"
 _ABSENT: Any = object()
+
+
+class Descent(NamedTuple):
+    """A file, and the record of the import that it is compared with."""
+
+    last: Document
+    edited: Document  # without its tables, and with the edits that an outage had set aside
+    tables: Tables
+    is_known: bool  # The file names that import, so all that differs is the operator's.
 
 
 def merged(
@@ -33,30 +46,21 @@ def merged(
     return result
 
 
-def likelier_origin(last: Document, older: Document, edited: Document) -> Document:
-    """Of two imports that a file may descend from, each field as in the one that it agrees with."""
-    origin = {}
-    for key in {**last, **older}:
-        new, old, own = (each.get(key, _ABSENT) for each in (last, older, edited))
-        if all(isinstance(each, dict) for each in (new, old, own)):
-            new = likelier_origin(new, old, own)
-        elif own == old or (new is _ABSENT and isinstance(own, dict)):
-            new = old
-        if new is not _ABSENT:
-            origin[key] = new
-    return origin
+def recorded(last: Document, edited: Document, new: Document, *, is_known: bool) -> Document:
+    """`new`, with the edits that agree with it marked.
 
-
-def follow_usual_values(last: Document, file: Document, new: Document) -> None:
-    """A table that set some periods of a number has not edited the others."""
-    for path, usual in usual_values(file).items():
-        if has(last, path) and has(new, path) and at(last, path) == usual != at(new, path):
-            replace_usual_value(file, path, usual, at(new, path))
-
-
-def replace_usual_value(file: Document, path: Path, usual: Usual, now: float) -> None:
-    put(file, path, [now if value == usual else value for value in at(file, path)])
-    file[NOTE] |= notes_on(file, {path: now})
+    A file of unknown descent may have such a value from somebody else's import of the same model.
+    """
+    record = dict(new)
+    for key in (key for key in new if key in edited):
+        before, own, now = last.get(key, _ABSENT), edited[key], new[key]
+        if own == before:
+            continue
+        if all(isinstance(each, dict) for each in (before, own, now)):
+            record[key] = recorded(before, own, now, is_known=is_known)
+        elif own == now and not isinstance(now, dict | list) and (is_known or before == EDITED):
+            record[key] = EDITED
+    return record
 
 
 def differences(own: Document, model: Document, within: str) -> Iterator[str]:
@@ -70,15 +74,22 @@ def differences(own: Document, model: Document, within: str) -> Iterator[str]:
             yield within + key
 
 
-def merged_grid(last: Document, edited: Document, new: Document, kept: list[str]) -> Document:
-    """A tie whose neighbour has joined or left is another tie, to which no edit applies."""
+def merged_grid(
+    descent: Descent, new: Document, operators: dict[str, str], kept: list[str]
+) -> tuple[Document, Document]:
+    """The grid and its record.
+
+    A tie whose neighbour has joined or left is another tie, to which no edit applies.
+    """
+    last, edited = descent.last, descent.edited
+    operator = last.get(OPERATORS, {}) | operators
+
+    def ends(tie: Document) -> list[object]:
+        return [operator.get(str(tie.get(end)), tie.get(end)) for end in ("from", "to")]
 
     def comparable(grid: Document) -> Document:
-        ties = {
-            name: tie
-            for name, tie in grid.get("ties", {}).items()
-            if all(tie.get(end) == new["ties"].get(name, tie).get(end) for end in ("from", "to"))
-        }
+        ties = grid.get("ties", {}).items()
+        ties = {name: tie for name, tie in ties if ends(tie) == ends(new["ties"].get(name, tie))}
         return grid | {"areas": new["areas"], "ties": ties}
 
     def as_imported(name: str, tie: Document) -> Document:
@@ -92,8 +103,10 @@ def merged_grid(last: Document, edited: Document, new: Document, kept: list[str]
         last = {"ties": {n: {f: t[f] for f in t if f in new["ties"][n]} for n, t in own.items()}}
     imported = {*last.get("areas", ()), *new["areas"], OUTSIDE}
     added = [area for area in edited.get("areas", ()) if area not in imported]
-    grid = merged(comparable(last), comparable(edited), new, kept)
+    versions = comparable(last), comparable(edited), new
+    grid, record = merged(*versions, kept), recorded(*versions, is_known=descent.is_known)
     if any(tie.get("to") == OUTSIDE for tie in grid["ties"].values()):
         added.append(OUTSIDE)
     areas = [*dict.fromkeys(new["areas"] + added)]
-    return grid | {"areas": edited["areas"] if {*areas} == {*edited.get("areas", ())} else areas}
+    grid["areas"] = edited["areas"] if {*areas} == {*edited.get("areas", ())} else areas
+    return grid, record | {OPERATORS: operators}

@@ -3,23 +3,23 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
+from copy import deepcopy
 from dataclasses import dataclass
 from datetime import datetime
 from itertools import count
 from pathlib import Path
 from typing import Literal
 
-from tieline.common.known_fields import suggestion
-from tieline.generate.grid_model import accounts, area_file, outages
+from tieline.common.known_fields import dotted, suggestion
+from tieline.generate.grid_model import accounts, area_file, dead_ends, outages, tables
 from tieline.generate.grid_model.areas import Area, cut, operators
 from tieline.generate.grid_model.borders import Border, joined, open_ties, outside_area
-from tieline.generate.grid_model.folder import LAST, STAMP, Folder, stamp
+from tieline.generate.grid_model.folder import LAST, Folder, stamp
 from tieline.generate.grid_model.library import WARNINGS
 from tieline.generate.grid_model.model import OUTSIDE, Document, GridModel, Remarks
 from tieline.generate.grid_model.powsybl import read_model
 from tieline.generate.grid_model.refresh import (
     differences,
-    follow_usual_values,
     merged,
     merged_grid,
 )
@@ -93,10 +93,11 @@ def import_network(file: Path, out: Path, choices: Choices) -> Imported:
     for operator in dict.fromkeys(area.operator for area in areas):
         own, path = [a for a in areas if a.operator == operator], f"borders/{operator}.json"
         earlier = borders.get(str(out / path), Border(areas=[], halves=[]))
+        dead_ends.keep_open_ties(own, earlier.halves, model)
         if not (earlier.has_reactances if choices.reactances is None else choices.reactances):
             for area in own:
                 area.halves = [half.without_reactance() for half in area.halves]
-        given |= _add_areas(folder, own, earlier.areas, rows, frame, remarks)
+        given |= _add_areas(folder, model, own, earlier.areas, rows, frame, remarks)
         border = Border(areas=[a.name for a in own], halves=[h for a in own for h in a.halves])
         borders[str(out / path)] = border
         folder.put(path, border.model_dump(exclude_defaults=True))
@@ -167,6 +168,7 @@ def _start(frame: Frame) -> Document:
 
 def _add_areas(
     folder: Folder,
+    model: GridModel,
     areas: list[Area],
     earlier: list[str],
     rows: dict[str, UnitRow],
@@ -182,29 +184,28 @@ def _add_areas(
     )
     stated = area_file.of_rows(areas, rows, frame.period_minutes / 60)
     units = area_file.with_rows(units, stated, remarks)
-    made, files = {}, {}
+    descents = {name: folder.descent(f"areas/{name}.json") for name in {*names, *earlier}}
+    lines_aside = dead_ends.move_lines(descents, earlier, areas, model, remarks)
+    records, files = {}, {}
     for area in areas:
-        path, kept = f"areas/{area.name}.json", list[str]()
-        made[path] = area_file.from_model(area, units, remarks)
+        path, descent, kept = f"areas/{area.name}.json", descents[area.name], list[str]()
+        made = area_file.from_model(area, units, remarks)
         if any(half.reactance is not None for half in area.halves):
-            made[path][_CONSENT] = True
-        last, edited = folder.last(path), folder.read(path)
-        file = area_file.refreshed(last, outages.lifted(last, edited), made[path], kept)
-        out = outages.of_lines(made[path])
-        made[path] |= outages.impose(out, file, last, remarks, f"{area.name}: ")
-        follow_usual_values(last, file, made[path])
-        halves = [half.model_dump(exclude={"export_mw"}) for half in area.halves]
-        file[STAMP] = made[path][STAMP] = stamp(made[path], halves)
-        kept = _but(kept, out)
+            made[_CONSENT] = True
+        file, record = area_file.refreshed(descent, made, kept)
+        file, out = deepcopy(file), outages.of_lines(made)
+        record |= outages.impose(out, file, descent, remarks, f"{area.name}: ")
+        stamp(file, record := record | (lines_aside if area is areas[0] else {}))
+        kept = [*_but(kept, out), *map(dotted, tables.lay_over(file, descent.tables))]
         horizon = {"time_periods": frame.periods} | _start(frame)
-        files[path] = file if edited else horizon | file
+        files[path], records[path] = file if folder.read(path) else horizon | file, record
         remarks[_KEPT] += [f"{area.name}: {field}" for field in kept]
-        others = differences(file["network"], made[path]["network"], "network.")
+        others = differences(file["network"], made["network"], "network.")
         remarks[_DIFFERENT] += [f"{area.name}: {field}" for field in others if field not in kept]
     area_file.place_units(files, units, next(iter(files)), remarks)
     for path, file in files.items():
         area_file.follow_rows(file, stated)
-        folder.put(path, file, made[path])
+        folder.put(path, file, records[path])
     return {*units}
 
 
@@ -231,24 +232,22 @@ def _check_operators(folder: Folder, areas: list[Area], borders: dict[str, Borde
 def _add_grid(
     folder: Folder, borders: dict[str, Border], frame: Frame, remarks: Remarks
 ) -> Document:
-    last, kept = folder.last("grid.json"), list[str]()
-    edited, out = (
-        outages.lifted(last, folder.read("grid.json")),
-        outages.of_ties(open_ties(borders)),
-    )
-    borders = _without_ties_to_others(borders, last, edited, remarks)
+    descent, kept = folder.descent("grid.json"), list[str]()
+    edited, out = descent.edited, outages.of_ties(open_ties(borders))
+    borders = _without_ties_to_others(borders, descent.last, edited, remarks)
     made = joined(borders, remarks)
     if edited.get("base_mva", made["base_mva"]) != made["base_mva"]:
         reason = f"must be {made['base_mva']}, on which imported reactances are per unit"
         raise InputError(str(folder.path / "grid.json"), "base_mva", reason)
     fresh = {"periods": frame.periods, "period_minutes": frame.period_minutes} | _start(frame)
-    grid = merged_grid(last, edited or fresh, made, kept)
-    made |= outages.impose(out, grid, last, remarks)
-    follow_usual_values(last, grid, made)
-    remarks[_KEPT] += _but(kept, out)
+    main_areas = {area: border.areas[0] for border in borders.values() for area in border.areas}
+    grid, record = merged_grid(descent._replace(edited=edited or fresh), made, main_areas, kept)
+    grid = deepcopy(grid)
+    stamp(grid, record := record | outages.impose(out, grid, descent, remarks))
+    remarks[_KEPT] += [*_but(kept, out), *map(dotted, tables.lay_over(grid, descent.tables))]
     others = differences(grid["ties"], made["ties"], "ties.")
     remarks[_DIFFERENT] += [field for field in others if field not in remarks[_KEPT]]
-    folder.put("grid.json", grid, made)
+    folder.put("grid.json", grid, record)
     if OUTSIDE in made["areas"]:
         path, outside = f"areas/{OUTSIDE}.json", outside_area(borders, made["ties"])
         file = merged(folder.last(path), folder.read(path), outside, [])

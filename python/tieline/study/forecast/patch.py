@@ -18,7 +18,17 @@ from tieline.study.forecast.table import Cell
 from tieline.study.forecast.written_times import DAY, MINUTE
 from tieline.study.timeline import Timeline
 from tieline.study.times import DAY_MS, MS, read_time, time_text, unix_ms
-from tieline.study.usual_values import NOTE, Document, Path, notes_on, put, usual_values
+from tieline.study.usual_values import (
+    NOTE,
+    Document,
+    Note,
+    Path,
+    has,
+    has_use_for_notes,
+    notes_of,
+    notes_on,
+    put,
+)
 from tieline.v1.border_pb2 import Brief
 
 _SUFFIXES = ".csv", ".tsv", ".txt"
@@ -141,7 +151,11 @@ def patch_of(
     """Adds to `changes` the series that must grow with the file, unless they are `skipped`."""
     is_pglib = "solver" not in document
     lists = {path: value for path, value in series.items() if isinstance(value, list)}
-    usual = usual_values(document) | {path: series[path] for path in changes if path not in lists}
+    usual = notes_of(document) | {
+        path: Note(series[path], is_implied=not has(document, path))
+        for path in changes
+        if path not in lists
+    }
     patch: Document = {}
     length = max(known, *(max(numbers) + 1 for numbers in changes.values()))
     # Only an own solver knows which of its lists are series.
@@ -158,7 +172,7 @@ def patch_of(
     for path, numbers in changes.items():
         old = lists.get(path, [])
         if path in usual:
-            old = old + [usual[path]] * (length - len(old))
+            old = old + [usual[path].value] * (length - len(old))
         elif is_pglib and path[-1] == "power_output_minimum" and not any(old):
             old = [0] * length  # That is no forecast.
         elif old[-1:] == [None] or (path[-1] in _SET_LEVELS and None in old):
@@ -166,7 +180,11 @@ def patch_of(
             old = old + [None] * (length - len(old))
         own_length = length if fills_all else max(len(old), max(numbers, default=0) + 1)
         put(patch, path, spliced(path, old, numbers, own_length, axis))
-    if axis.start and (noted := {path: usual[path] for path in changes if path in usual}):
+        if path in usual:
+            usual[path] = usual[path].after_table(len(lists.get(path, ())), own_length, numbers)
+    if has_use_for_notes(document) and (
+        noted := {path: usual[path] for path in changes if path in usual}
+    ):
         patch[NOTE] = notes_on(patch, noted)
     return patch
 

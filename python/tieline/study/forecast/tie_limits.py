@@ -10,7 +10,16 @@ from tieline.study.forecast.sheet import Notation
 from tieline.study.forecast.written_times import MINUTE
 from tieline.study.shared_limit import KINDS
 from tieline.study.times import read_time
-from tieline.study.usual_values import NOTE, Document, Path, notes_on, put, usual_values
+from tieline.study.usual_values import (
+    NOTE,
+    Document,
+    Note,
+    Path,
+    has_use_for_notes,
+    notes_of,
+    notes_on,
+    put,
+)
 
 _LIMIT, _REVERSE = "limit_mw", "reverse_limit_mw"
 _OPTIONAL = "ramp_mw", "emergency_limit_mw", "shift_degrees"
@@ -30,23 +39,29 @@ def with_limits(
     known = max(map(len, lists.values()), default=axis.horizon_periods)
     limits = {path for path in series if len(path) == 3 and path[2] != "shift_degrees"}
     changes, _ = read_changes(table, series, axis, notation, horizon_start, known, limits)
-    named, usual = [*changes], usual_values(grid)
+    named, usual = [*changes], notes_of(grid)
     for path in named:
         reverse, limit = (*path[:2], _REVERSE), (*path[:2], _LIMIT)
         is_stated = _REVERSE in grid["ties"].get(path[1], ())
         if path == reverse and not is_stated and limit in usual:
-            usual[reverse] = usual[limit]
+            usual[reverse] = usual[limit]._replace(is_implied=True)
         elif path == limit and path[0] == "ties" and is_stated:
             changes.setdefault(reverse, {})  # The coordinator could take it for a mirror.
-    usual |= {path: series[path] for path in changes if path not in lists}
+    usual |= {
+        path: Note(series[path], is_implied=not _is_stated(grid, path))
+        for path in changes
+        if path not in lists
+    }
     length = max(known, *(max(changes[path]) + 1 for path in named))
     patch: Document = {}
     with faults_of(table):
         for path in {**changes, **{p: None for p in lists if _is_stated(grid, p)}}:
-            old = lists.get(path, [])
-            old = old + [usual[path]] * (length - len(old)) if path in usual else old
-            put(patch, path, spliced(path, old, changes.get(path, {}), length, axis))
-    if start and usual:
+            old, numbers = lists.get(path, []), changes.get(path, {})
+            if path in usual:
+                usual[path] = usual[path].after_table(len(old), length, numbers)
+                old = old + [usual[path].value] * (length - len(old))
+            put(patch, path, spliced(path, old, numbers, length, axis))
+    if usual and has_use_for_notes(grid):
         patch[NOTE] = notes_on(patch, usual)
     return merge_patch(grid, patch), named
 
