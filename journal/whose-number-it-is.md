@@ -26,6 +26,9 @@ the result. So the merge and the outages no longer have rules of their own for a
 An element's state is decided before pypowsybl reads a CGMES file, by opening its terminals there (W2951). Whether a branch that no area has is
 out of service or gone is asked of the model, in `dead_ends.py` (W2953).
 
+Sixty further stories then found two faults in the first version, both where a line moved between areas. An unused area's file brought an old
+table back, and an edit lost its mark in a file that was new. Their seeds are in the test.
+
 ## What a file cannot show
 
 - An edit that changes nothing, and one that is made and undone between two imports.

@@ -10,7 +10,8 @@ until its operator refreshed too. An older `grid.json` that `files` put back alo
 **Cause.** The first is [W2953](w2953-a-dead-end-drops-edits.md)'s. The coordinator did not keep which import a grid came from, so
 that was guessed from the areas' files, field by field.
 
-**Fix.** An operator's open half stays in its border. `grid.json` names its import as an area's file does, and the coordinator
+**Fix.** An operator's open half stays in its border, and one that joins during the outage takes its half from the neighbour's.
+`grid.json` names its import as an area's file does, and the coordinator
 keeps that. The guess is deleted.
 
 **Test.** `test_either_operators_refresh_opens_a_tie_with_a_dead_end` and

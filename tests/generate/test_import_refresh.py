@@ -117,6 +117,14 @@ def test_either_operators_refresh_opens_a_tie_with_a_dead_end(study, operator):
         assert (tie["from"], tie["to"], tie["limit_mw"]) == ("NORTH", "SOUTH", limit_mw)
 
 
+@pytest.mark.parametrize("operators", [("NORTH", "SOUTH"), ("SOUTH", "NORTH")])
+def test_an_operator_that_joins_during_such_an_outage_opens_the_tie(study, operators):
+    for operator, status in zip(operators, (1, 0), strict=True):
+        imported(with_a_spur_to_south(study, status), study, only=operator)
+    tie = read(study, "grid")["ties"]["L-5-3-1"]
+    assert (tie["from"], tie["to"], tie["limit_mw"]) == ("NORTH", "SOUTH", 0)
+
+
 def test_an_older_grid_that_is_put_back_alone_follows_the_model_again(study):
     imported(RAW, study)
     older = fetch(study).contents["grid.json"]

@@ -148,11 +148,11 @@ class Story:
 
 
 @pytest.mark.parametrize("start", [datetime(2030, 1, 31, tzinfo=UTC), None], ids=["dated", "plain"])
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 123, 146])  # The last two move a line back and forth.
 def test_what_the_operator_has_stated_stays_and_all_else_follows_the_model(tmp_path, start, seed):
     story = Story(tmp_path / "study", start, seed)
     steps = story.rerate, story.switch, story.edit, story.table, story.fetch
-    for step in story.random.choices(steps, (3, 3, 3, 3, 1), k=25):
+    for step in story.random.choices(steps, (3, 3, 3, 3, 1), k=30):
         print(step.__name__, story.limits)
         step()
         story.check()

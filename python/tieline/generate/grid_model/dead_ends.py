@@ -8,12 +8,12 @@ from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from tieline.generate.grid_model.areas import Area
-from tieline.generate.grid_model.borders import Half
-from tieline.generate.grid_model.model import Document, GridModel, Remarks
+from tieline.generate.grid_model.borders import Border
+from tieline.generate.grid_model.model import Document, GridModel, Remarks, safe_name
 from tieline.generate.grid_model.outages import DROPPED, WAITING
-from tieline.generate.grid_model.refresh import Descent
+from tieline.generate.grid_model.refresh import EDITED, Descent
 
-ASIDE = "x-lines_aside"  # in a record: each such line that has edits, as an `_Entries`
+ASIDE = "x-lines_aside"  # in a record: each line that is in no area, as an `_Entries`
 _LINES = "network", "lines"
 
 
@@ -22,20 +22,36 @@ class _Entries(NamedTuple):
     edited: Document
 
 
-def keep_open_ties(areas: list[Area], earlier: Iterable[Half], model: GridModel) -> None:
-    """Give an operator's areas back its `earlier` halves that are open, and have no place.
+def keep_open_ties(
+    areas: list[Area],
+    earlier: Border,
+    borders: Iterable[Border],
+    model: GridModel,
+    operator: Mapping[str, str],
+) -> None:
+    """Give an operator's areas its halves of the study's ties that are open, and have no place.
 
     Otherwise the neighbour's half would become a fixed flow to the outside.
     """
+    own = areas[0].operator
+    branches = {
+        branch.name
+        for branch in model.branches
+        if own in map(operator.get, (branch.start, branch.end))
+        or own in map(safe_name, model.dead_end_labels.get(branch.name, ()))
+    }
+    # Both halves of a plain branch have its name, so an operator that joins has the neighbour's.
+    branches -= {half.tie for half in earlier.halves}
+    halves = earlier.halves + [h for b in borders for h in b.halves if h.tie in branches]
     reactances: dict[str, float | None] = {
         **{branch.name: branch.reactance / 2 for branch in model.branches if not branch.in_service},
         **{line.name: line.reactance for line in model.boundary_lines if not line.in_service},
         **{f"{e.link}/{e.side}": None for link in model.links for e in link if not e.in_service},
     }
-    halves, placed = [*earlier], {line for area in areas for line in area.lines}
+    placed = {line for area in areas for line in area.lines}
     placed |= {name for a in areas for half in a.halves for name in (half.tie, half.identifier)}
     for half in (half for half in halves if half.identifier in reactances):
-        # With both halves, it only joined two pieces of this operator's network.
+        # With both halves, it only joined two pieces of one operator's network.
         is_inner = any(other.tie == half.tie and other.area != half.area for other in halves)
         if not is_inner and placed.isdisjoint((half.tie, half.identifier)):
             area = next((area for area in areas if area.name == half.area), areas[0])
@@ -70,14 +86,17 @@ def move_lines(
             if name in known:
                 remarks[DROPPED] += [f"{area}: network.lines.{name}.{field}" for field in series]
             own = {field: value for field, value in edited[name].items() if field not in lists}
+            # Its next file will be of another descent, so its edits are marked now.
+            marks = {f: EDITED for f in own if file.is_known and own[f] != last[name].get(f)}
             own |= {field: last[name][field] for field in lists if field in last[name]}
-            moved[name] = _Entries(last[name], own)
+            moved[name] = _Entries(last[name] | marks, own)
     for name in (name for name in moved if name in homes):
         file = files[homes[name]]
         for document, entry in zip(file[:2], moved[name], strict=True):
             document.setdefault("network", {}).setdefault("lines", {})[name] = entry
         for path in [path for path in file.tables if path[:3] == (*_LINES, name)]:
             del file.tables[path]  # It is from an earlier time in that area.
-    aside = {n: e for n, e in moved.items() if n in known and n not in homes and e.last != e.edited}
-    remarks[WAITING] += [f"{areas[0].name}: network.lines.{name}" for name in aside]
+    aside = {name: pair for name, pair in moved.items() if name in known and name not in homes}
+    waiting = (name for name, pair in aside.items() if pair.last != pair.edited)
+    remarks[WAITING] += [f"{areas[0].name}: network.lines.{name}" for name in waiting]
     return {ASIDE: aside} if aside else {}

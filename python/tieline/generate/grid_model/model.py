@@ -84,6 +84,8 @@ class GridModel:
     buses: list[str] = field(default_factory=list)
     labels: dict[str, dict[str, str]] = field(default_factory=dict)  # by "area" or "country", bus
     branches: list[Branch] = field(default_factory=list)
+    # By branch: the areas and countries of its ends that are at no bus.
+    dead_end_labels: dict[str, set[str]] = field(default_factory=dict)
     boundary_lines: list[BoundaryLine] = field(default_factory=list)
     links: list[tuple[Converter, Converter]] = field(default_factory=list)
     generators: list[Generator] = field(default_factory=list)

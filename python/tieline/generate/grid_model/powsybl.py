@@ -118,16 +118,23 @@ class _Reader:
         members = members[members.index.isin(areas.index[areas.area_type.isin(kinds[:1])])]
         named = area_names({each: name.strip() for each, name in areas.name.items()})
         area = {level: named[a] for a, level in members.items()}
-        for by, labels in (("area", area), ("country", country.dropna().to_dict())):
+        self._level_labels: dict[str, dict[str, str]]
+        self._level_labels = {"area": area, "country": country.dropna().to_dict()}
+        for by, labels in self._level_labels.items():
             self.model.labels[by] = {bus: labels[v] for bus, v in level.items() if labels.get(v)}
         # pypowsybl's substations, and with them its countries and areas, may span a border.
-        for by, labels in self._inventory.labels.items():
+        for by in self._inventory.labels:
             self.model.labels[by] = {
                 bus: label
                 for node, row in zip(nodes.index, nodes.itertuples(), strict=True)
                 if (bus := self._names[row.bus_id])
-                if (label := labels.get(node) or labels.get(_first_raw_bus(row.voltage_level_id)))
+                if (label := self._label(by, node, row.voltage_level_id))
             }
+
+    def _label(self, by: str, node: str, level: str) -> str | None:
+        if (stated := self._inventory.labels.get(by)) is None:
+            return self._level_labels[by].get(level)
+        return stated.get(node) or stated.get(_first_raw_bus(level))
 
     def _run_load_flow(self) -> None:
         network, model = self._network, self.model
@@ -178,6 +185,13 @@ class _Reader:
         rating = self._rating(row.Index, {"1": row.voltage_level1_id, "2": row.voltage_level2_id})
         ends, closed = (self._bus(row, "1"), self._bus(row, "2")), bool(row.bus1_id and row.bus2_id)
         name, mw = row.Index.strip(), _flow_mw(row.p1)
+        for side in (side for side, bus in zip("12", ends, strict=True) if bus == NO_BUS):
+            place = (
+                getattr(row, f"bus_breaker_bus{side}_id"),
+                getattr(row, f"voltage_level{side}_id"),
+            )
+            labels = filter(None, (self._label(by, *place) for by in self._level_labels))
+            self.model.dead_end_labels.setdefault(name, set()).update(labels)
         return Branch(name, *ends, reactance, -alpha, rating, closed, mw)
 
     def _winding(self, row: Row, leg: str) -> Branch:

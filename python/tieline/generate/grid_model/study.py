@@ -93,7 +93,7 @@ def import_network(file: Path, out: Path, choices: Choices) -> Imported:
     for operator in dict.fromkeys(area.operator for area in areas):
         own, path = [a for a in areas if a.operator == operator], f"borders/{operator}.json"
         earlier = borders.get(str(out / path), Border(areas=[], halves=[]))
-        dead_ends.keep_open_ties(own, earlier.halves, model)
+        dead_ends.keep_open_ties(own, earlier, borders.values(), model, owners)
         if not (earlier.has_reactances if choices.reactances is None else choices.reactances):
             for area in own:
                 area.halves = [half.without_reactance() for half in area.halves]
