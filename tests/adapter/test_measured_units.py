@@ -20,7 +20,6 @@ from tests.adapter.price_taker import (
     inputs,
 )
 from tests.cluster.test_real_state import COAL, PYPSA_COAL
-from tests.known_issues import expect, known_issue
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
 
@@ -186,11 +185,13 @@ def test_a_unit_has_rested_since_its_outage_began(is_left_out, measured):
 @pytest.mark.parametrize("hours", [[8], [7, 14, 21], [8, 16, 24]])
 def test_a_unit_that_was_left_out_has_rested_on_after_a_short_outage(hours):
     outages = {"coal": [{"from": time(4), "until": time(5), "x-actual_from": time(4)}]}
-    file, plan = pglib_uc({}, outages), at_full_output(pglib_uc)
+    coal = COAL | {"time_down_minimum": 4, "startup": [{"lag": 4, "cost": 0}]}
+    first = pglib_uc({}, {}) | {"thermal_generators": {"coal": coal}}
+    file, plan = pglib_uc({}, outages), by_built_in_solver(inputs(first, hour=0, limit_mw=500), 50)
     for hour in hours:
         plan = by_built_in_solver(inputs(file | {"thermal_generators": {}}, plan, 0, hour, 500), 50)
     back = hours[-1] + 8
-    rest = back + 2 - 4  # It could not restart in period 5, and may do so two after its return.
+    rest = back + 2 - 4  # It could not restart by period 7, and may do so two after its return.
     slow = COAL | {"time_down_minimum": rest, "startup": [{"lag": rest, "cost": 0}]}
     for _ in range(2):  # A second run from the same period finds the same.
         given = inputs(file | {"thermal_generators": {"coal": slow}}, plan, 0, back, 500)
@@ -229,8 +230,8 @@ def test_a_pypsa_generator_that_was_left_out_rests_from_its_last_stop(
     for first, hour in runs:
         plan = by_built_in_solver(inputs(file | {"generators": {}}, plan, first, hour, 500), 50)
     left, back = sum(runs[0]), runs[-1][1] + 8
-    # The replay has today's long rest. So only a plan that began with the unit off restarts it.
-    stops = left if was_counted and left == 8 and stops else until - 1
+    # Its rest was short then, so it restarted whether or not a run had counted the outage.
+    stops = left if left == 8 or stops is None else stops
     slow = PYPSA_COAL | {"min_down_time": back + 2 - stops}
     for _ in range(2):  # A second run from the same period finds the same.
         given = inputs(file | {"generators": {"coal": slow}}, plan, 0, back, 500)
@@ -238,11 +239,6 @@ def test_a_pypsa_generator_that_was_left_out_rests_from_its_last_stop(
         assert coal_mw(plan)[:4] == [0, 0, 100, 200]
 
 
-@known_issue(
-    "known issue W2972: If a unit has restarted after an outage in kept periods, and a later file"
-    " lengthens its minimum down time, the next run can take it for off although it is running."
-    " Measure the unit when you load that file."
-)
 @pytest.mark.parametrize("write", [pglib_uc, pypsa])
 def test_a_longer_minimum_down_time_does_not_undo_a_restart(write):
     file = write({}, out(1, 2))
@@ -255,7 +251,7 @@ def test_a_longer_minimum_down_time_does_not_undo_a_restart(write):
     mw = coal_mw(by_built_in_solver(inputs(file, plan, 7, 0, 500), 50))
     measured = file | {"x-events": {"units": {"coal": [unit(7, 300, 3)]}}}
     assert coal_mw(by_built_in_solver(inputs(measured, plan, 7, 0, 500), 50))[6:] == [300, 400]
-    expect(mw[6:] == [300, 400], mw)
+    assert mw[6:] == [300, 400]
 
 
 @pytest.mark.parametrize(("write", "solve"), ROUTES[:2])

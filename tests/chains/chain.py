@@ -196,7 +196,7 @@ class Chain:
             place = report["version"], request.offset, request.first
             told = (*problem.past.published[: request.offset], *published)
             lapses = frozenset(p for p in problem.past.lapses if p <= request.offset)
-            facts = problem.past.counted, lapses, problem.past.checkpoints
+            facts = problem.past.counted, lapses, problem.past.checkpoints, problem.past.data
             self.versions.append(History(*place, stitched, origin, signs, levels, told, *facts))
             self._count_corrections(problem)
         return True

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
-from tests.chains.system import PERIODS, Measurement, System, UnitState
+from tests.chains.system import PERIODS, Measurement, Store, System, Unit, UnitState
 
 SCHEDULE = "the schedule"
 
@@ -58,6 +58,8 @@ class History:
     counted: dict[str, tuple[Counted, ...]] = field(default_factory=dict, compare=False)
     lapses: frozenset[int] = frozenset()  # the periods that begin a horizon after a gap
     checkpoints: dict[str, Checkpoint] = field(default_factory=dict, compare=False)
+    # By name and period, as the last run that planned it had them.
+    data: dict[str, tuple[Unit | Store, ...]] = field(default_factory=dict, compare=False)
 
     def planned_level(self, store: str, period: int) -> float:
         """As the period before ends. A store keeps its level while it is left out of the files."""

@@ -20,7 +20,11 @@ def with_facts(
     plant: dict[str, Unit | Store] = {**system.units, **system.stores}
     counted = {n: tuple(c for c in own if c.start <= start) for n, own in past.counted.items()}
     if not start:
-        return replace(past, counted={}, checkpoints={})
+        data = {name: (each,) * PERIODS for name, each in plant.items()}
+        return replace(past, counted={}, checkpoints={}, data=data)
+    past = replace(
+        past, data={name: _data(past, name, each, start) for name, each in plant.items()}
+    )
     checkpoints, bound = dict(past.checkpoints), past.offset - PERIODS
     for name, each in plant.items():
         if each.removed:
@@ -47,6 +51,11 @@ def with_facts(
     return replace(past, counted=counted, checkpoints=checkpoints)
 
 
+def _data(past: History, name: str, today: Unit | Store, start: int) -> tuple[Unit | Store, ...]:
+    known = past.data.get(name, (today,))
+    return (*known, *known[-1:] * start)[:start] + (today,) * PERIODS
+
+
 def _replayed(
     name: str,
     part: Unit | Store,
@@ -64,18 +73,19 @@ def _replayed(
         begins, state = latest.period, latest.state or latest.level_mwh
     for period in range(begins, until):
         is_out = any(period in outage for outage in part.outages)
-        if isinstance(part, Store):
+        then = past.data[name][period]
+        if isinstance(then, Store):
             assert not isinstance(state, UnitState)
-            state = _level_after(name, part, state, past, period, is_out=is_out)
+            state = _level_after(name, then, state, past, period, is_out=is_out)
             continue
         assert isinstance(state, UnitState)
         running = past.periods[period].running.get(name)
-        if is_out:
+        if is_out or (then.removed and not running):
             state = state_after(state, None)
-        elif _is_as_planned(part, state, past.state_before(name, period)):
+        elif _is_as_planned(then, state, past.state_before(name, period)):
             state = state_after(state, running)
         else:
-            state = _towards(part, state, running and running[0])
+            state = _towards(then, state, running and running[0])
     return latest, state
 
 

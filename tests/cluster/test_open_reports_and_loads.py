@@ -16,10 +16,6 @@ def rig(tmp_path):
     return Rig(tmp_path, 1, "--replicas", 1)
 
 
-@known_issue(
-    "known issue W2960: The benefit's baseline gets no PyPSA budget back for an outage that was "
-    "recorded late, although the real plan does, so the gain can be too large."
-)
 def test_the_baseline_has_not_used_its_budget_while_a_generator_was_out(rig):
     """South needs 200 MW, and its budget allows coal at that output for two periods."""
 

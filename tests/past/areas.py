@@ -13,7 +13,16 @@ from tieline.study import parse_area
 from tests.adapter.price_taker import brief_of, by_built_in_solver
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import BASIN, NORTH, Rig, write_json
-from tests.past.files import FIRST_STATE, PERIODS, STORES, area_file, measured, patch_of, time
+from tests.past.files import (
+    FIRST_STATE,
+    PERIODS,
+    PLANT,
+    STORES,
+    area_file,
+    measured,
+    patch_of,
+    time,
+)
 from tests.past.model import HOUR
 
 HOURS, LIMIT_MW = 400, 800
@@ -33,9 +42,9 @@ class Worker:
         self.published = set[int]()  # the hours that a version has planned
         self.versions = []
 
-    def load(self, stated, hour):
+    def load(self, stated, hour, plant=PLANT):
         times = (hour, HOURS) if self.has_times else (None, PERIODS)
-        self.file = area_file(self.form, stated, *times)
+        self.file = area_file(self.form, stated, *times, plant)
 
     def measure(self, measurement):
         self.measurements.append(measurement)
@@ -133,8 +142,8 @@ class Cluster:
             "outage", outage.name, "--area", NORTH, "--json", "--from", begins, *options
         ).json()
 
-    def load(self, stated, hour):
-        self._revise(area_file(self.form, stated, hour, HOURS))
+    def load(self, stated, hour, plant):
+        self._revise(area_file(self.form, stated, hour, HOURS, plant))
 
     def measure(self, measurement):
         self._revise(patch_of(self.form, measurement.name, measured(measurement)), "--patch")

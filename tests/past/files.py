@@ -17,12 +17,12 @@ def time(minute):
     return f"{datetime(2090, 1, 1, tzinfo=UTC) + timedelta(minutes=minute):%Y-%m-%dT%H:%M:%SZ}"
 
 
-def area_file(form, stated, hour, hours):
+def area_file(form, stated, hour, hours, plant=PLANT):
     """Without an `hour` it has no times."""
     start = {} if hour is None else {"start": time(hour * HOUR)}
     write_unit, write_store = (_pypsa_unit, _pypsa_store) if form == "pypsa" else (_unit, _store)
-    units = {name: write_unit(unit, stated[name]) for name, unit in UNITS.items()}
-    stores = {name: write_store(store, stated[name]) for name, store in STORES.items()}
+    units = {name: write_unit(plant[name], stated[name]) for name in UNITS}
+    stores = {name: write_store(plant[name], stated[name]) for name in STORES}
     file = {"time_periods": hours, "demand": 0, "reserves": 0}
     if form == "pypsa":
         file = {"solver": "pypsa", "tie_bus": {"t": "x"}, "buses": {"x": {}}, "shedding": {}}

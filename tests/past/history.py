@@ -11,13 +11,17 @@ from random import Random
 from tests.past.files import FIRST_STATE, PERIODS, PLANT, STORES, UNITS, opening_of, rows_of
 from tests.past.model import HOUR, TOLERANCE, Measurement, Model, Outage, Standing
 
+LONGEST_HOURS = 7  # of any minimum time
+
 
 class History:
     """`area` is one of areas.py. Its horizon begins at hour `start`, and is open from `opens`."""
 
-    def __init__(self, area, seed):
+    def __init__(self, area, seed, *, revises=False):
         self.area, self.rng = area, Random(seed)
-        self.model = Model(PLANT, FIRST_STATE, heard_from=-PERIODS)
+        self._reviser = Random(f"revisions/{seed}") if revises else None
+        self._has_past = False  # Without times, plans have none until something has been stated.
+        self.model = Model(dict(PLANT), FIRST_STATE, heard_from=-PERIODS)
         self.start = self.opens = self.file_start = 0
         self.versions = {}  # the start and the plans of each that a run may go back to
         self.version = 0
@@ -90,6 +94,20 @@ class History:
             self.model.outages.remove(outage := self.rng.choice(recent))
             self.area.take_back(outage)
 
+    def _revise(self):
+        """A new file has other limits."""
+        rng, plant = self._reviser, self.model.plant
+        if not (rng and self._has_past and rng.random() < 0.5):
+            return
+        for name in UNITS:
+            times = {key: rng.randint(1, LONGEST_HOURS) for key in ("up_hours", "down_hours")}
+            plant[name] = plant[name]._replace(ramp_mw=rng.choice([40, 80, 160]), **times)
+        for name in STORES:
+            capacity_mwh = plant[name].capacity_mwh + rng.choice([0, 25])
+            inflow_mw = STORES[name].inflow_mw * rng.choice([0.5, 1, 2])
+            plant[name] = plant[name]._replace(capacity_mwh=capacity_mwh, inflow_mw=inflow_mw)
+        self.area.load(self.model.stated, self.file_start, plant)
+
     def _any_run(self):
         rng = self.rng
         start = self.start + rng.choice([0, 0, 0, 1, 3, PERIODS]) * self.area.has_times
@@ -112,7 +130,7 @@ class History:
             for name, unit in UNITS.items():
                 mw = rng.choice([None, unit.least_mw + 20])
                 stated[name] = Standing(mw, rng.randint(least, 9))
-            self.area.load(stated, self.file_start)
+            self.area.load(stated, self.file_start, self.model.plant)
             self.model.restart(self.file_start, stated)
             self.versions.clear()
         self._run(opens - first, first)
@@ -125,6 +143,7 @@ class History:
         start = self.start + rng.randint(3, PERIODS)
         first = rng.randint(end - start, PERIODS - 1)
         for each in dict.fromkeys([end - start, first]):
+            self._revise()
             self._check(self.area.adopt(start, each, self._prices()), start, each)
             rng.choice([self._measure, self._trip])()
         opens = rng.randint(max(start + first, end + 1), start + PERIODS - 1)
@@ -144,6 +163,8 @@ class History:
         return [level + self.rng.uniform(-40, 40) for _ in range(PERIODS)]
 
     def _run(self, start, first, scenario=(), back_to=0):
+        self._revise()
+        self._has_past |= bool(self.area.has_times or self.model.measurements or self.model.outages)
         plan = self.area.run(start, first, self._prices(), scenario, back_to)
         self._check(plan, start, first, scenario)
         self.start, self.opens, self.version = start, start + first, self.version + 1
@@ -166,7 +187,7 @@ class History:
         last = max((t for t in self.model.plans if t < hour), default=None)
         state, held = self.model.stated[name], hour - self.model.stated_at
         if last is not None:
-            (before, row), held = self.model.plans[last][name], hour - last - 1
+            (before, row, _), held = self.model.plans[last][name], hour - last - 1
             state = before.then(row.mw) if name in UNITS else row.level_mwh
         return state._replace(hours=state.hours + held) if name in UNITS else state
 
@@ -174,5 +195,4 @@ class History:
 def _is_same(name, one, other):
     if name in STORES:
         return abs(one - other) <= TOLERANCE
-    longest = max(UNITS[name].up_hours, UNITS[name].down_hours)
-    return one.gives_as(other) and min(one.hours, longest) == min(other.hours, longest)
+    return one.gives_as(other) and min(one.hours, LONGEST_HOURS) == min(other.hours, LONGEST_HOURS)

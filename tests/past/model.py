@@ -79,8 +79,8 @@ class Model:
     heard_from: float = -inf
     measurements: list[Measurement] = field(default_factory=list)  # in the order of statement
     outages: list[Outage] = field(default_factory=list)
-    # By hour and name: the state that a plan began the hour with, and its row.
-    plans: dict[int, dict[str, tuple[Any, Row]]] = field(default_factory=dict)
+    # By hour and name: the state that a plan began the hour with, its row, and the limits of its run.
+    plans: dict[int, dict[str, tuple[Any, Row, Any]]] = field(default_factory=dict)
 
     def last_measurement(self, name):
         return next((m for m in reversed(self.measurements) if m.name == name), None)
@@ -97,7 +97,7 @@ class Model:
         self.plans = {hour: steps for hour, steps in self.plans.items() if hour < first}
         for name, state in openings.items():
             for hour, row in enumerate(rows[name], first):
-                self.plans.setdefault(hour, {})[name] = state, row
+                self.plans.setdefault(hour, {})[name] = state, row, self.plant[name]
                 state = state.then(row.mw) if isinstance(state, Standing) else row.level_mwh
 
     def state(self, name, hour, scenario=()):
@@ -121,8 +121,8 @@ class Model:
         for t in range(begins, hour):
             step, out = self.plans.get(t, {}).get(name), [o.begins for o in outages if o.touches(t)]
             if isinstance(part, Store):
-                state = _level_after(part, state, step, is_out=bool(out))
-            elif (after := _standing_after(part, state, step)).mw is None or not out:
+                state = _level_after(state, step, is_out=bool(out))
+            elif (after := _standing_after(state, step)).mw is None or not out:
                 state = after
             else:
                 state = Standing(None, 0) if min(out) > t * HOUR else state.then(None)
@@ -164,19 +164,19 @@ def _may_go(unit, state, mw, *, is_free):
     return mw is None or is_free or _within(mw - state.mw, -unit.ramp_mw, unit.ramp_mw)
 
 
-def _level_after(store, level_mwh, step, *, is_out):
+def _level_after(level_mwh, step, *, is_out):
     if step is None:
         return level_mwh
-    before_mwh, row = step
+    before_mwh, row, store = step
     is_idled = is_out and abs(row.mw) > 1e-3
     change_mwh = store.inflow_mw if is_idled else row.level_mwh - before_mwh
     return min(max(level_mwh + change_mwh, 0), store.capacity_mwh)
 
 
-def _standing_after(unit, state, step):
+def _standing_after(state, step):
     if step is None:
         return state.then(state.mw)
-    planned, (aim_mw, _) = step
+    planned, (aim_mw, _), unit = step
     may_switch = _has_served(unit, state)
     if state.gives_as(planned) and (may_switch or state.hours >= planned.hours):
         return state.then(aim_mw)

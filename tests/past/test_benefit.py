@@ -25,7 +25,7 @@ from tests.adapter.price_taker import brief_of, by_own_model, inputs
 from tests.adapter.test_openings import packed
 from tests.catalogue.handmade import unit_document
 from tests.past.areas import HOURS, Worker
-from tests.past.files import PERIODS, TABLES, time
+from tests.past.files import PERIODS, PLANT, TABLES, time
 from tests.past.history import History
 from tests.past.model import HOUR, Measurement, Outage
 from tests.past.test_histories import FORMATS, seeds
@@ -57,8 +57,8 @@ class Reporting(Worker):
         self.lineage, self.lineages = [], []
         super().__init__(form)
 
-    def load(self, stated, hour):
-        super().load(stated, hour)
+    def load(self, stated, hour, plant=PLANT):
+        super().load(stated, hour, plant)
         units = self.file[TABLES[self.form][0]]
         if self.form == "pypsa":
             units["oil"] = {"bus": "x", "p_nom": 2000, "marginal_cost": OIL_PER_MWH}
@@ -117,7 +117,7 @@ def played(form, seed):
     """An even seed has the tie closed."""
     rng = Random(seed)
     area = Reporting(form, 150 * (seed % 2), lambda: [rng.uniform(50, 600) for _ in range(HOURS)])
-    History(area, seed).play(30)
+    History(area, seed, revises=seed % 3 == 0).play(30)
     terms = area.terms()
     return terms, published_flows(terms) if area.limit_mw else None
 

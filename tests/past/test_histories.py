@@ -25,7 +25,7 @@ def seeds(count, *others):
 def test_a_worker_starts_from_the_models_state(form, seed):
     if form == "pypsa":
         pytest.importorskip("pypsa", reason="`make test` installs it")
-    History(Worker(form, has_times=seed % 5 > 0), seed).play(40)
+    History(Worker(form, has_times=seed % 5 > 0), seed, revises=seed % 3 == 0).play(40)
 
 
 @FORMATS
@@ -34,4 +34,4 @@ def test_a_cluster_starts_from_the_models_state(tmp_path, form, seed):
     if form == "pypsa":
         pytest.importorskip("pypsa", reason="`make test` installs it")
     with Cluster(tmp_path, form).running() as area:
-        History(area, f"{form}/{seed}").play(24)
+        History(area, f"{form}/{seed}", revises=True).play(24)

@@ -10,7 +10,7 @@ from typing import Self
 
 import numpy as np
 
-from tieline.common.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Bools, Ints
 from tieline.study.times import MS, start_of, time_text, unix_ms
 from tieline.v1.border_pb2 import Brief
 
@@ -44,13 +44,10 @@ class Timeline:
         )
         return index.clip(0, self.periods - 1), (rest == 0) & (index >= 0) & (index < self.periods)
 
-    def value(self, series: Floats, period: int) -> float | None:
-        """For a period that may lie before the horizon, if the file has it."""
+    def index(self, period: int) -> int:
+        """The file's period for one of the horizon. Either may lie before its first."""
         time_ms = self.horizon.start_unix_ms + period * self.horizon.period_ms - unix_ms(self.start)
-        index = (
-            time_ms % self.repeats_ms if self.repeats_ms else time_ms
-        ) // self.horizon.period_ms
-        return float(series[index]) if 0 <= index < self.periods else None
+        return (time_ms % self.repeats_ms if self.repeats_ms else time_ms) // self.horizon.period_ms
 
     def gap(self) -> str:
         """Says which period the file lacks first, of those that a run may change, if any."""

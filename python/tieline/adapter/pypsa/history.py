@@ -166,6 +166,15 @@ class History:
                     stores[name] = store.model_copy(update=closed)
         return self._file.model_copy(update=changes)
 
+    def with_real_budgets(self, file: NetworkFile) -> NetworkFile:
+        """What was used beyond the plans takes no more than is left, since no run could undo it."""
+        budgets = dict(file.global_constraints)
+        for name, amount in self._area.file.get(REAL_STATE, {}).get("unspent", {}).items():
+            if budget := budgets.get(name):
+                constant = max(budget.constant + amount, min(budget.constant, self.spent[name]))
+                budgets[name] = budget.model_copy(update={"constant": constant})
+        return file.model_copy(update={"global_constraints": budgets})
+
     def _closing_mwh(self, kind: str, name: str) -> float | None:
         """Where a cyclic store is to end, unless it is still free to choose."""
         store, item = getattr(self._file, kind)[name], f"{kind}/{name}"

@@ -14,10 +14,11 @@ from tieline.adapter.pypsa.file import NetworkFile
 from tieline.adapter.pypsa.history import History
 from tieline.adapter.pypsa.levels import giving_way
 from tieline.adapter.pypsa.outages import taken_out
-from tieline.adapter.pypsa.plant import own_store, own_unit
+from tieline.adapter.pypsa.plant import own_store, own_unit, store_data, unit_data
 from tieline.adapter.pypsa.reach import level_limits, with_reachable_set_points
 from tieline.adapter.pypsa.rules import Rules
 from tieline.adapter.pypsa.translation import PypsaTranslation
+from tieline.area.model.eras import Eras, StoreData, UnitData
 from tieline.area.model.level_price import Miss
 from tieline.area.model.plant import Part
 from tieline.area.model.track import State
@@ -42,7 +43,8 @@ class PypsaSolver(Solver):
             raise FieldError("needs PyPSA: install tieline[pypsa]", "solver")
         self._read = NetworkFile.read(area)
         self._history = History(self._read, area)
-        self._stated, courses = taken_out(self._history.with_cycles_closed(), area, self._history)
+        continued = self._history.with_real_budgets(self._history.with_cycles_closed())
+        self._stated, courses = taken_out(continued, area, self._history)
         self._area = area
         self._file = with_reachable_set_points(self._stated, area, self._history)
         self.has_network = len(self._file.buses) > 1
@@ -124,6 +126,12 @@ class PypsaSolver(Solver):
 
     def store(self, name: str, first: int) -> Part[float]:
         return own_store(self._read, self._area, self._history, name, first)
+
+    def unit_data(self, name: str, first: int, since: int) -> Eras[UnitData]:
+        return unit_data(self._read, name, first)
+
+    def store_data(self, name: str, first: int, since: int) -> Eras[StoreData]:
+        return store_data(self._read, self._area, name, first, since)
 
     def violations(self, dispatch: Dispatch) -> Iterable[str]:
         return self._rules(dispatch).violations()

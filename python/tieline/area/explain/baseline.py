@@ -105,13 +105,14 @@ def _from_real_state(term: Term, flows_mw: Mapping[str, Floats], brief: Brief) -
 
 
 def _has_no_news(last: Course, term: Term, inputs: AreaInputs) -> bool:
-    assert inputs.initial
+    assert inputs.initial and last.inputs.initial
     now = inputs.initial.with_openings(range(term.periods.start, term.periods.start + 1))
     return (
         term.published.has_the_files_of(last.term.published)
         and inputs.brief.start_unix_ms == last.inputs.brief.start_unix_ms
         and inputs.brief.ties == last.inputs.brief.ties
         and inputs.levels_give_way == last.inputs.levels_give_way
+        and inputs.initial.unspent == last.inputs.initial.unspent
         and not inputs.border  # The network beyond its ties may have changed.
         and not any(each.openings for each in now.units.values())
         and not any(each.openings_mwh for each in now.accounts.values())

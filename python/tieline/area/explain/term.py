@@ -50,6 +50,13 @@ class Term:
         return {name: name for name in self.file.storage}
 
     @cached_property
+    def units(self) -> list[str]:
+        """With a network's links."""
+        if isinstance(file := self.file, OwnFile):
+            return [*file.document.get("links", ()), *file.document.get("generators", ())]
+        return [*file.thermal_generators]
+
+    @cached_property
     def brief(self) -> Brief:
         return from_period(self.published.brief, self.periods.start)
 

@@ -70,14 +70,10 @@ def _told_real_state(file: OwnFile, record: Initial, first: int) -> OwnFile:
         for series, account in record.accounts.items()
         if first in account.openings_mwh
     }
-    if record.unspent:
-        budgets = {
-            name: each | {"constant": each.get("constant", 0) + record.unspent.get(name, 0)}
-            for name, each in file.document.get("global_constraints", {}).items()
-        }
-        file = replace(file, document=file.document | {"global_constraints": budgets})
-    told = {REAL_STATE: {"units": units, "levels": levels}}
-    return replace(file, document=file.document | told) if units or levels else file
+    told = {"units": units, "levels": levels, "unspent": record.unspent}
+    return (
+        replace(file, document=file.document | {REAL_STATE: told}) if any(told.values()) else file
+    )
 
 
 def as_it_began(

@@ -1,23 +1,94 @@
-"""What a PyPSA budget has left, because a generator that it counts was out in kept periods.
+"""What a PyPSA budget has left, because what it counts did not keep to its plans.
 
 A plan's counters go on counting what was planned. The difference is added to the budget.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
 
-from tieline.area.model.replay import Missed
-from tieline.area.model.track import Track
+from tieline.area.model.eras import Eras, StoreData, UnitData
+from tieline.area.model.replay import Facts, Trouble, UnitRules
+from tieline.area.model.track import Leg, State, Track
+
+
+class Saving(NamedTuple):
+    """It is negative if more was used than planned."""
+
+    budget: str
+    period: int
+    amount: float
+
+
+def is_counted(eras: Eras[UnitData] | Eras[StoreData]) -> bool:
+    return any(weight for data in eras.data for _, weight in data.budgets)
+
+
+def saved_by_unit(
+    track: Track[State], facts: Facts[State], eras: Eras[UnitData]
+) -> Iterator[Saving]:
+    """A budget that is newer than a period counts it by today's data, as the counters do."""
+    todays = dict(eras.at(track.end).budgets)
+    real_mw = _outputs_mw(track, facts, UnitRules(eras)) if facts or track.has_steps else {}
+    for period, leg in _periods(track) if real_mw else ():
+        if leg.is_planned and (mw := (leg.end or 0) - real_mw[period]):
+            for budget, per_mw in (todays | dict(eras.at(period).budgets)).items():
+                yield Saving(budget, period, mw * per_mw)
+
+
+def _outputs_mw(track: Track[State], facts: Facts[State], rules: UnitRules) -> dict[int, float]:
+    """The replay from each measurement to the next. One that has a unit off also tells of the
+    periods since it stopped, and one that has it on of the period that has just ended."""
+    heard = (each for each in facts.readings if each.period >= track.heard_from)
+    due = {max(each.period, track.period): each for each in sorted(heard, key=lambda r: r.at)}
+    state, planned, spans = track.state, track.planned, facts.outages
+    real_mw: dict[int, float] = {}
+    for period, leg in (*_periods(track), (track.end, Leg[State].gap(1))):
+        if reading := due.get(period):
+            later = (each for each in facts.outages if each.ends > reading.at)
+            spans = [each._replace(begins=max(each.begins, reading.at)) for each in later]
+            has_tripped = any(each.begins < period for each in spans)
+            state = rules.as_measured(reading, planned, has_tripped=has_tripped)
+            told = min(state.periods, 1 if state.on else period - track.period)
+            real_mw |= dict.fromkeys(range(period - told, period), state.mw)
+        before = leg.opening or planned
+        out_in = min((each.begins - period for each in spans if each.touches(period)), default=None)
+        state = rules.after(state, before, leg, period, Trouble(out_in))
+        planned, real_mw[period] = rules.as_planned(before, leg), state.mw
+    return real_mw
+
+
+def _periods(track: Track[State]) -> Iterator[tuple[int, Leg[State]]]:
+    for first, leg in track.timed_legs():
+        later = leg._replace(periods=1, opening=None)
+        yield first, leg._replace(periods=1)
+        yield from ((period, later) for period in range(first + 1, first + leg.periods))
+
+
+def saved_by_store(
+    track: Track[float], opening: float | None, eras: Eras[StoreData]
+) -> Iterator[Saving]:
+    """PyPSA counts by how much its level has fallen. The counters lack the steps to its openings,
+    the last of which is at the track's end."""
+    level_mwh = track.planned
+    for period, leg in track.followed_by([Leg(1, opening=opening)]).timed_legs():
+        if leg.opening is not None:
+            for budget, per_mwh in eras.at(period - 1).budgets:
+                yield Saving(budget, period - 1, per_mwh * (leg.opening - level_mwh))
+        level_mwh = level_mwh if leg.end is None else leg.end
 
 
 def unspent(
-    earlier: Track[float] | None, missed: Sequence[Missed], begins: int, bound: int | None
-) -> tuple[float, Track[float]]:
-    """For a budget that counts from period `begins`. Also returns its next checkpoint, which has
-    the sum before the `bound`. One for a budget that began at another time is of no use."""
-    if not earlier or earlier.heard_from != begins:
-        earlier = Track(begins, begins, 0.0, 0.0)
-    recent = [each for each in missed if each.period >= earlier.period]
-    until = earlier.period if bound is None else max(bound, earlier.period)
-    settled = earlier.state + sum(each.amount for each in recent if each.period < until)
-    total = earlier.state + sum(each.amount for each in recent)
-    return total, Track(until, begins, settled, settled)
+    earlier: Mapping[str, Track[float]], savings: Iterable[Saving], begins: int, until: int
+) -> dict[str, Track[float]]:
+    """The sums for budgets that count from period `begins`, as checkpoints that have been moved up
+    to another. One for a budget that began at another time is of no use."""
+    known = {name: each for name, each in earlier.items() if each.heard_from == begins}
+    sums = {name: each.state for name, each in known.items()}
+    since = {name: each.period for name, each in known.items()}
+    for budget, period, amount in savings:
+        if since.get(budget, begins) <= period < until:
+            sums[budget] = sums.get(budget, 0) + amount
+    return {
+        name: Track(max(since.get(name, begins), until), begins, amount, amount)
+        for name, amount in sums.items()
+    }

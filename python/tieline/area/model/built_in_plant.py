@@ -1,7 +1,10 @@
 """A built-in file's units and stores, as real_state.py needs to know them."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import partial
 
+from tieline.area.model.eras import Eras, StoreData, UnitData
 from tieline.area.model.gap_rules import Limits
 from tieline.area.model.openings import Ledger, unit_state
 from tieline.area.model.plan import Initial, Plan
@@ -9,7 +12,6 @@ from tieline.area.model.plant import Part
 from tieline.area.model.replay import Step, StoreRules, UnitRules
 from tieline.area.model.rolling import stated_state
 from tieline.area.model.track import State, Track
-from tieline.common.arrays import Floats
 from tieline.study import AreaFile
 from tieline.study.area_file import ThermalGenerator
 from tieline.study.timeline import Timeline
@@ -30,30 +32,38 @@ class BuiltInPlant:
         unit, origin = self.file.thermal_generators[name], self.record.thermal[name].state
         opening = unit_state(name, self.record, self.base, first)
         known = Track(0, 0, origin, origin)
-        return Part(UnitRules(limits_of(unit)), opening, stated_state(unit), known)
+        return Part(UnitRules, opening, stated_state(unit), known)
 
     def store(self, name: str, first: int) -> Part[float]:
         store, h = self.file.storage[name], hours(self.brief)
 
-        def capacity_mwh(period: int) -> float:
-            mwh = self._at(store.capacity_mwh, period)
-            return float(store.capacity_mwh.max()) if mwh is None else mwh
-
-        def idle_mwh(step: Step) -> float:
-            if (inflow_mw := self._at(store.inflow_mw, step.period)) is not None:
-                return h * inflow_mw
+        def inflow_mwh(step: Step) -> float:
             return step.inflow_mwh(h, store.charge_efficiency, store.discharge_efficiency)
 
         levels_mwh = Ledger(name, self.record, self.base, self.brief.periods).openings_mwh
         origin, opening = float(levels_mwh[0]), float(levels_mwh[first])
-        known = Track(0, 0, origin, origin)
-        return Part(StoreRules(capacity_mwh, idle_mwh), opening, store.initial_mwh, known)
+        rules = partial(StoreRules, inflow_mwh=inflow_mwh)
+        return Part(rules, opening, store.initial_mwh, Track(0, 0, origin, origin))
 
-    def _at(self, series: Floats, period: int) -> float | None:
-        """None if the file does not reach back to that period of the horizon."""
+    def unit_data(self, name: str, first: int, since: int) -> Eras[UnitData]:
+        return Eras([since], [UnitData((), limits_of(self.file.thermal_generators[name]))])
+
+    def store_data(self, name: str, first: int, since: int) -> Eras[StoreData]:
+        store, h = self.file.storage[name], hours(self.brief)
+        periods = range(since, self.brief.periods)
+        inflows_mwh, capacities_mwh = (h * store.inflow_mw).tolist(), store.capacity_mwh.tolist()
+        unstated = StoreData(None, max(capacities_mwh))
+        data = (
+            StoreData(inflows_mwh[k], capacities_mwh[k]) if 0 <= k < len(inflows_mwh) else unstated
+            for k in self._places(periods, len(inflows_mwh))
+        )
+        return Eras.of(zip(periods, data, strict=True))
+
+    def _places(self, periods: range, length: int) -> Iterable[int]:
+        """In the file's series, which need not reach so far."""
         if not self.brief.start_unix_ms:
-            return float(series[period])
-        return Timeline.of(self.file.start, len(series), self.brief).value(series, period)
+            return periods
+        return map(Timeline.of(self.file.start, length, self.brief).index, periods)
 
 
 def limits_of(unit: ThermalGenerator) -> Limits:

@@ -26,6 +26,7 @@ from tieline.area.model.plan import (
 )
 from tieline.area.model.rolling import Row, roll, series_before
 from tieline.area.model.splicing import spliced
+from tieline.area.model.track import Past
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import GAP
 from tieline.study import AreaFile, OwnFile
@@ -51,7 +52,12 @@ def with_tail(base: Plan, tail: Plan, brief: Brief) -> Plan:
     joined = spliced(rolled, tail, brief.periods, planned, lead) if lead else tail
     if lead and rolled.initial and tail.initial:
         own = tail.initial.with_openings(range(planned - lead, brief.periods - lead), -lead)
-        joined = replace(joined, initial=_with_openings_of(own, rolled.initial))
+        record = _with_openings_of(own, rolled.initial)
+        if (past := record.past) and (later := own.past):
+            units = past.units.with_eras_of(later.units.seen_later(-lead), planned)
+            stores = past.stores.with_eras_of(later.stores.seen_later(-lead), planned)
+            record = record.model_copy(update={"past": Past(units, stores)})
+        joined = replace(joined, initial=record)
     if not brief.rolled:  # No version has those flows, so no tie ramps from them.
         return replace(joined, flows_mw={})
     return joined

@@ -5,12 +5,13 @@ before had left, its plan records that state as an opening.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
 from itertools import groupby
 
 import numpy as np
 
 from tieline.area.model.plan import Initial, Plan, UnitPlan
-from tieline.area.model.track import Leg, Past, S, State, Track, Tracks
+from tieline.area.model.track import Leg, Past, S, State, Track
 from tieline.common.arrays import Floats
 from tieline.common.pypsa_plans import counter_name, power_series
 from tieline.study.fields import LARGEST_COUNT
@@ -154,6 +155,6 @@ def rolled_past(plan: Plan, shift: int, periods: int) -> Past:
         for name, track in (stores | dict(past.stores.by_name)).items()
     }
     return Past(
-        Tracks(units, past.units.inherited).seen_later(shift),
-        Tracks(stores, past.stores.inherited).seen_later(shift),
+        replace(past.units, by_name=units).seen_later(shift),
+        replace(past.stores, by_name=stores).seen_later(shift),
     )

@@ -3,20 +3,19 @@
 Each unit and store is replayed, and the results are gathered in the plan's `initial`.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import replace
 from functools import cache
 
 from tieline.area.model import budgets
 from tieline.area.model.as_recorded import with_first_openings
+from tieline.area.model.budgets import Saving
 from tieline.area.model.built_in_plant import BuiltInPlant
+from tieline.area.model.eras import LEFT_OUT, Eras, StoreData, UnitData
 from tieline.area.model.openings import store_track, unit_track
 from tieline.area.model.plan import Initial, Plan, StoreAccount, UnitAccount, UnitState
 from tieline.area.model.plant import Plant
-from tieline.area.model.replay import (
-    Missed,
-    missed_by,
-)
+from tieline.area.model.replay import missed_by, outages_of
 from tieline.area.model.starting_state import Before, Kind, Replayed, Run
 from tieline.area.model.track import Past, S, State, Track, Tracks
 from tieline.common.pypsa_plans import units_with_a_state
@@ -50,34 +49,63 @@ def replayed(
         assert isinstance(found, Plant)
         return found
 
+    def unit_data(name: str, since: int) -> Eras[UnitData]:
+        return plant().unit_data(name, first, since)
+
+    def store_data(name: str, since: int) -> Eras[StoreData]:
+        return plant().store_data(name, first, since)
+
+    links: Iterable[str] = ()
     if isinstance(file, OwnFile):
         named = {*events.units, *events.outages, *events.ended, *past.units.by_name}
+        if file.budgets():
+            generators = file.document.get("generators", ())
+            named |= {name for name in generators if budgets.is_counted(unit_data(name, first))}
         units, stores = units_with_a_state(file.document, named), file.level_series()
+        links = file.document.get("links", {}).keys() & {*events.outages, *events.ended}
     else:
         units, stores = [*file.thermal_generators], {name: name for name in file.storage}
     run = Run(file, brief, kept, base, before)
     of_units = Kind(
-        run, events.units, record.unit_openings, lambda n: plant().unit(n, first), unit_track
+        run,
+        events.units,
+        record.unit_openings,
+        lambda name: plant().unit(name, first),
+        unit_data,
+        unit_track,
     )
     of_stores = Kind(
-        run, events.stores, record.store_openings, lambda n: plant().store(n, first), store_track
+        run,
+        events.stores,
+        record.store_openings,
+        lambda name: plant().store(name, first),
+        store_data,
+        store_track,
     )
     unit_pasts = {name: of_units.replayed(name, name, past.units) for name in units}
-    links = file.document.get("links", {}) if isinstance(file, OwnFile) else {}
-    links_out = {name: out for name in links if (out := of_units.when_out(name, past.units))}
+    links_out = {name: of_units.so_far(name, name, past.units) for name in sorted(links)}
     store_pasts = {}
     for name, key in stores.items():
-        own = plant().store(name, first).links if links_out else {}
-        missed = [each for n in own.keys() & links_out for each in missed_by(*links_out[n], own[n])]
+        missed = []
+        for link, (track, facts) in links_out.items():
+            missed += missed_by(link, track, facts.outages, of_stores.eras(name, key, past.stores))
         store_pasts[key] = of_stores.replayed(name, key, past.stores, missed)
+
+    def savings(*, in_scenario: bool) -> list[Saving]:
+        return [
+            *_saved_by_units(of_units, past.units, unit_pasts, in_scenario=in_scenario),
+            *_saved_by_stores(of_stores, past.stores, stores, store_pasts),
+        ]
+
+    unspent, settled = _budgets(run, past.stores, savings)
     # An own solver may have used the stores that the area had before it, and the other way round.
     waiting = {n: c for n, c in past.stores.by_name.items() if (n in record.storage) != is_own}
-    unspent, settled = (
-        _budgets(file, run, of_units, past) if isinstance(file, OwnFile) else ({}, {})
-    )
     waiting = {n: each for n, each in waiting.items() if not n.startswith(_BUDGET)} | settled
+    left_out = {
+        name: Eras([first], [LEFT_OUT]) for name in past.units.eras if name not in unit_pasts
+    }
     past = Past(
-        _tracks(past.units, unit_pasts),
+        _tracks(past.units.with_eras_of(Tracks(eras=left_out), first), unit_pasts),
         _tracks(replace(past.stores, by_name=waiting), store_pasts),
     )
     # The state before period 0 includes its opening, so a built-in part that is left out keeps it.
@@ -92,30 +120,55 @@ def replayed(
 
 
 def _budgets(
-    file: OwnFile, run: Run, units: Kind[State], past: Past
+    run: Run, stores: Tracks[float], savings: Callable[..., list[Saving]]
 ) -> tuple[dict[str, float], dict[str, Track[float]]]:
     """What each has left beyond its counters, and the checkpoints of those that have any."""
-    missed: dict[str, list[Missed]] = {name: [] for name in file.budgets()}
-    for unit in file.document.get("generators", {}) if missed else ():
-        if out := units.when_out(unit, past.units):
-            for name, per_mw in units.part(unit).budgets.items():
-                missed[name] += missed_by(*out, per_mw)
-    amounts, tracks = {}, dict[str, Track[float]]()
-    for name, own in missed.items():
-        if (earlier := past.stores.by_name.get(_BUDGET + name)) or own:
-            begins = run.brief.from_period - file.first_period(run.brief)
-            amounts[name], track = budgets.unspent(earlier, own, begins, run.before.bound)
-            tracks |= {_BUDGET + name: track} if track.state else {}
-    return amounts, tracks
+    if not (isinstance(file := run.file, OwnFile) and (names := file.budgets())):
+        return {}, {}
+    first = run.brief.from_period
+    begins = first - file.first_period(run.brief)
+    settled = {name: each for name in names if (each := stores.by_name.get(_BUDGET + name))}
+    whole = budgets.unspent(settled, savings(in_scenario=True), begins, first)
+    if (bound := run.before.bound) is not None:
+        settled = budgets.unspent(settled, savings(in_scenario=False), begins, bound)
+    return (
+        {name: each.state for name, each in whole.items() if name in names and each.state},
+        {_BUDGET + name: each for name, each in settled.items()},
+    )
+
+
+def _saved_by_units(
+    units: Kind[State], tracks: Tracks[State], present: Collection[str], *, in_scenario: bool
+) -> Iterator[Saving]:
+    for key in dict.fromkeys([*present, *tracks.by_name]):
+        name = key if key in present else None
+        eras = units.eras(name, key, tracks) if name else tracks.eras.get(key)
+        if eras and budgets.is_counted(eras):
+            track, facts = units.so_far(name, key, tracks, in_scenario=in_scenario)
+            yield from budgets.saved_by_unit(track, replace(facts, outages=outages_of(facts)), eras)
+
+
+def _saved_by_stores(
+    stores: Kind[float],
+    tracks: Tracks[float],
+    keys: Mapping[str, str],
+    replayed: Mapping[str, Replayed[float]],
+) -> Iterator[Saving]:
+    for key, name in (dict.fromkeys(tracks.by_name) | {k: n for n, k in keys.items()}).items():
+        eras = stores.eras(name, key, tracks) if name else tracks.eras.get(key)
+        if eras and budgets.is_counted(eras):
+            opening = replayed[key].opening if name else None
+            yield from budgets.saved_by_store(stores.so_far(name, key, tracks)[0], opening, eras)
 
 
 def _tracks(before: Tracks[S], replayed: Mapping[str, Replayed[S]]) -> Tracks[S]:
-    """A part that the file lacks waits, since its limits are not known."""
+    """A part that the file lacks waits."""
     by_name = {**before.by_name, **{name: each.track for name, each in replayed.items()}}
     inherited = {**before.inherited, **{name: each.inherited for name, each in replayed.items()}}
     return Tracks(
         {name: each for name, each in by_name.items() if each},
         {name: each for name, each in inherited.items() if each},
+        {**before.eras, **{name: each.eras for name, each in replayed.items()}},
     )
 
 
@@ -123,7 +176,7 @@ def _unit_accounts(
     left: Initial, kept: Initial, replayed: Mapping[str, Replayed[State]], first: int
 ) -> dict[str, UnitAccount]:
     accounts = {name: UnitAccount(openings=each.openings) for name, each in left.units.items()}
-    for name, (_, _, opening, measured_at, moot) in replayed.items():
+    for name, (*_, opening, measured_at, moot) in replayed.items():
         earlier = kept.units[name].openings if name in kept.units else {}
         openings = {t: state for t, state in earlier.items() if not (t and t in moot)}
         if opening is not None:
@@ -141,7 +194,7 @@ def _store_accounts(
     accounts = {
         name: StoreAccount(openings_mwh=left.store_openings(name)) for name in left.accounts
     }
-    for name, (_, _, opening, measured_at, _) in replayed.items():
+    for name, (*_, opening, measured_at, _) in replayed.items():
         openings = kept.store_openings(name) | ({} if opening is None else {first: opening})
         accounts[name] = StoreAccount(openings_mwh=openings, measured_at=measured_at)
     return {n: each for n, each in accounts.items() if n in left.storage or each != StoreAccount()}

@@ -1,8 +1,8 @@
 """Where a unit or a store really stands: one replay of its plans and of what was stated.
 
 It begins at the latest measurement that is due, or else at the checkpoint. From there a unit moves
-towards its plan as fast as it may, and a store gains or loses what was planned. No result of an
-earlier replay is used, so it makes no difference when runs happened. The rules are the same for
+towards its plan as fast as it then could, and a store gains or loses what was planned. No result of
+an earlier replay is used, so it makes no difference when runs happened. The rules are the same for
 every format, and journal/one-replay.md has the reasons.
 """
 
@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Generic, NamedTuple, Protocol
 
+from tieline.area.model.eras import Eras, StoreData, UnitData
 from tieline.area.model.gap_rules import Limits
 from tieline.area.model.plan import IDLE_MW
 from tieline.area.model.track import Leg, Reading, S, State, Track
@@ -23,11 +24,11 @@ _SAME_MWH = 1e-6
 
 
 class Missed(NamedTuple):
-    """What a unit or link that was out was to add in a period, to a store or a budget's use."""
+    """What a link that was out was to add to a store in a period."""
 
     period: int
     ends: float  # that outage
-    amount: float
+    mwh: float
 
 
 class Trouble(NamedTuple):
@@ -66,9 +67,9 @@ class Rules(Protocol[S]):
     def as_planned(self, before: S, leg: Leg[S]) -> S: ...
     def is_same(self, one: S, other: S) -> bool: ...
     def is_running(self, state: S) -> bool: ...
-    def as_measured(self, state: S, planned: S, *, has_tripped: bool) -> S: ...
+    def as_measured(self, reading: Reading[S], planned: S, *, has_tripped: bool) -> S: ...
 
-    def is_moot(self, planned: S, leg: Leg[S]) -> bool:
+    def is_moot(self, planned: S, leg: Leg[S], period: int) -> bool:
         """Whether every replay would be the same if the leg began as `planned`, and not anew."""
         ...
 
@@ -98,12 +99,12 @@ def replay(
         planned = rules.as_planned(_before(planned, leg), leg)
     if latest:
         has_tripped = any(first < begins for first, _ in spans)
-        state = rules.as_measured(latest.state, planned, has_tripped=has_tripped)
+        state = rules.as_measured(latest, planned, has_tripped=has_tripped)
     edges = {edge for a, b in spans for edge in (math.floor(a), math.ceil(a), math.ceil(b))}
     edges |= {period + end for period in facts.idle_mwh for end in (0, 1)}
     missed_mwh = defaultdict[int, float](float)
     for each in (each for each in facts.missed if each.ends > known_at):
-        missed_mwh[each.period] += each.amount
+        missed_mwh[each.period] += each.mwh
         edges |= {each.period, each.period + 1}
     for period, leg in _pieces(track, begins, until, sorted(edges)):
         touching = (first - period for first, end in spans if first < period + 1 and end > period)
@@ -134,19 +135,33 @@ def moot_openings(track: Track[S], rules: Rules[S]) -> set[int]:
     mostly close to its plan."""
     found, planned, follows_rows = set(), track.planned, False
     for period, leg in track.timed_legs() if track.has_steps else ():
-        if leg.opening is not None and follows_rows and rules.is_moot(planned, leg):
+        if leg.opening is not None and follows_rows and rules.is_moot(planned, leg, period):
             found.add(period)
         planned, follows_rows = rules.as_planned(_before(planned, leg), leg), leg.is_planned
     return found
 
 
-def missed_by(unit: Track[State], outages: Sequence[Span], per_mw: float) -> list[Missed]:
+def outages_of(unit: Facts[State]) -> list[Span]:
+    """A stamped one was over by the time at which the unit was next measured on."""
+    ran = [each.at for each in unit.readings if each.state.on]
+    return [
+        out._replace(
+            ends=min([out.ends, *(at for at in ran if out.is_stamped and at > out.begins)])
+        )
+        for out in unit.outages
+    ]
+
+
+def missed_by(
+    name: str, link: Track[State], outages: Sequence[Span], store: Eras[StoreData]
+) -> list[Missed]:
     found: dict[int, Missed] = {}
     for begins, ends, _ in sorted(outages, key=lambda each: each.ends):
-        out = math.floor(begins), math.ceil(min(ends, unit.end))
-        for first, leg in _pieces(unit, *out):
+        out = math.floor(begins), math.ceil(min(ends, link.end))
+        for first, leg in _pieces(link, *out):
             for period in range(first, first + leg.periods) if leg.end else ():
-                found[period] = Missed(period, ends, per_mw * (leg.end or 0))
+                if per_mw := dict(store.at(period).links).get(name):
+                    found[period] = Missed(period, ends, per_mw * (leg.end or 0))
     return [*found.values()]
 
 
@@ -178,28 +193,28 @@ def _pieces(
 
 @dataclass(frozen=True)
 class UnitRules:
-    limits: Limits
-    has_status: bool = True  # A link has none, nor has a generator that is not committable.
+    eras: Eras[UnitData]
 
     def as_planned(self, before: State, leg: Leg[State]) -> State:
         return before.then(leg.end, leg.periods) if leg.is_planned else before.held(leg.periods)
 
     def is_same(self, one: State, other: State) -> bool:
-        has_same_status = (one.on, one.periods) == (other.on, other.periods) or not self.has_status
+        has_same_status = one[:2] == other[:2] or not self.eras.data[-1].has_status
         return has_same_status and abs(one.mw - other.mw) <= IDLE_MW
 
     def is_running(self, state: State) -> bool:
         return state.on
 
-    def as_measured(self, state: State, planned: State, *, has_tripped: bool) -> State:
+    def as_measured(self, reading: Reading[State], planned: State, *, has_tripped: bool) -> State:
         """Only a meter's error explains an output above the maximum. One under the minimum is
         real."""
+        state, limits = reading.state, self.eras.at(reading.period).limits
         if not state.on:
             return state
         if has_tripped:
             return State(on=False, periods=0)
-        low = self.limits.minimum_mw
-        high = max(self.limits.maximum_mw, low)
+        low = limits.minimum_mw
+        high = max(limits.maximum_mw, low)
         mw = max(planned.mw, low) if math.isnan(state.mw) else state.mw
         return state._replace(mw=high if 0 < mw - high <= (METER_ERROR + 1e-9) * high else mw)
 
@@ -212,48 +227,49 @@ class UnitRules:
             return State(on=False, periods=0) if is_cut_short else state.then(None, leg.periods)
         if not leg.is_planned:
             return state.held(leg.periods)
-        for left in range(leg.periods, 0, -1):
-            if self._is_on_plan(state, before):
-                return state.then(leg.end, left)  # even through a trip
-            state, before = self._towards(leg.end, state), before.then(leg.end)
+        for done in range(leg.periods):
+            data = self.eras.at(period + done)
+            if _is_on_plan(state, before, data):
+                return state.then(leg.end, leg.periods - done)  # even through a trip
+            state, before = _towards(leg.end, state, data.limits), before.then(leg.end)
         return state
 
-    def is_moot(self, planned: State, leg: Leg[State]) -> bool:
+    def is_moot(self, planned: State, leg: Leg[State], period: int) -> bool:
         """From either, a unit that moves towards its plan keeps to it."""
-        opening = leg.opening or planned
+        opening, limits = leg.opening or planned, self.eras.at(period).limits
         return opening[:2] == planned[:2] and all(
-            self._towards(leg.end, each) == each.then(leg.end) for each in (opening, planned)
+            _towards(leg.end, each, limits) == each.then(leg.end) for each in (opening, planned)
         )
 
-    def _is_on_plan(self, state: State, planned: State) -> bool:
-        least = self.limits.min_up_periods if state.on else self.limits.min_down_periods
-        is_alike = state.on == planned.on or not self.has_status
-        is_as_free = state.periods >= min(planned.periods, least)
-        return is_alike and is_as_free and abs(state.mw - planned.mw) <= IDLE_MW
 
-    def _towards(self, aim_mw: float | None, state: State) -> State:
-        """An output that was published does fit, whatever the limits have become since."""
-        limits = self.limits
-        low, high = limits.minimum_mw, limits.maximum_mw
-        if aim_mw is not None:
-            low, high = min(low, aim_mw), max(high, aim_mw)
-        if not state.on:
-            most_mw = min(limits.start_mw, high)
-            if aim_mw is None or state.periods < limits.min_down_periods or most_mw < low - IDLE_MW:
-                return state.then(None)
-            return state.then(max(min(aim_mw, most_mw), low, -limits.down_mw))
-        may_stop = state.periods >= limits.min_up_periods and state.mw <= limits.stop_mw + IDLE_MW
-        if aim_mw is None and may_stop:
+def _is_on_plan(state: State, planned: State, data: UnitData) -> bool:
+    least = data.limits.min_up_periods if state.on else data.limits.min_down_periods
+    is_alike = state.on == planned.on or not data.has_status
+    is_as_free = state.periods >= min(planned.periods, least)
+    return is_alike and is_as_free and abs(state.mw - planned.mw) <= IDLE_MW
+
+
+def _towards(aim_mw: float | None, state: State, limits: Limits) -> State:
+    """An output that was published does fit, whatever the limits."""
+    low, high = limits.minimum_mw, limits.maximum_mw
+    if aim_mw is not None:
+        low, high = min(low, aim_mw), max(high, aim_mw)
+    if not state.on:
+        most_mw = min(limits.start_mw, high)
+        if aim_mw is None or state.periods < limits.min_down_periods or most_mw < low - IDLE_MW:
             return state.then(None)
-        mw = max(low if aim_mw is None else aim_mw, state.mw - limits.down_mw)
-        return state.then(max(min(mw, state.mw + limits.up_mw, high), low))
+        return state.then(max(min(aim_mw, most_mw), low, -limits.down_mw))
+    may_stop = state.periods >= limits.min_up_periods and state.mw <= limits.stop_mw + IDLE_MW
+    if aim_mw is None and may_stop:
+        return state.then(None)
+    mw = max(low if aim_mw is None else aim_mw, state.mw - limits.down_mw)
+    return state.then(max(min(mw, state.mw + limits.up_mw, high), low))
 
 
 class Step(NamedTuple):
     """What was planned for a store in one period."""
 
-    period: int
-    before_mwh: float
+    before_mwh: float  # less what it loses by standing
     after_mwh: float
     mw: float
 
@@ -265,8 +281,8 @@ class Step(NamedTuple):
 
 @dataclass(frozen=True)
 class StoreRules:
-    capacity_mwh: Callable[[int], float]  # in a period
-    idle_mwh: Callable[[Step], float]  # how its level changes if it is out instead
+    eras: Eras[StoreData]
+    inflow_mwh: Callable[[Step], float]  # while it is out, where its data have none
 
     def as_planned(self, before: float, leg: Leg[float]) -> float:
         return before if leg.end is None else leg.end
@@ -274,14 +290,14 @@ class StoreRules:
     def is_same(self, one: float, other: float) -> bool:
         return abs(one - other) <= _SAME_MWH
 
-    def is_moot(self, planned: float, leg: Leg[float]) -> bool:
+    def is_moot(self, planned: float, leg: Leg[float], period: int) -> bool:
         return False
 
     def is_running(self, state: float) -> bool:
         return False
 
-    def as_measured(self, state: float, planned: float, *, has_tripped: bool) -> float:
-        return state
+    def as_measured(self, reading: Reading[float], planned: float, *, has_tripped: bool) -> float:
+        return reading.state
 
     def after(
         self, state: float, before: float, leg: Leg[float], period: int, trouble: Trouble
@@ -291,10 +307,14 @@ class StoreRules:
             return state
         is_idled = trouble.out_in is not None and abs(leg.mw) > IDLE_MW
         for t in range(period, period + (leg.periods if is_idled else 1)):
-            change_mwh = end - before - trouble.missed_mwh
-            if is_idled:
-                known_mwh, step = trouble.idle_mwh, Step(t, before, end, leg.mw)
-                change_mwh = self.idle_mwh(step) if known_mwh is None else known_mwh
-            empty_mwh, full_mwh = min(0, state, end), max(self.capacity_mwh(t), state, end)
+            change_mwh, data = end - before - trouble.missed_mwh, self.eras.at(t)
+            if is_idled and trouble.idle_mwh is not None:
+                change_mwh = trouble.idle_mwh
+            elif is_idled:
+                lost_mwh, inflow_mwh = before * data.loss, data.inflow_mwh
+                if inflow_mwh is None:
+                    inflow_mwh = self.inflow_mwh(Step(before - lost_mwh, end, leg.mw))
+                change_mwh = inflow_mwh - lost_mwh
+            empty_mwh, full_mwh = min(0, state, end), max(data.capacity_mwh, state, end)
             state, before = min(max(state + change_mwh, empty_mwh), full_mwh), end
         return end if self.is_same(state, end) else state

@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Generic, NamedTuple, Self
 
+from tieline.area.model.eras import Eras
 from tieline.area.model.plan import IDLE_MW, Initial, Plan
 from tieline.area.model.plant import Part
 from tieline.area.model.replay import (
@@ -59,6 +60,7 @@ class Replayed(NamedTuple, Generic[S]):
 
     track: Track[S] | None
     inherited: Inherited[S]
+    eras: Eras[Any]
     opening: S | None = None
     measured_at: int | None = None
     moot: Collection[int] = ()  # the periods of earlier openings that it need not keep
@@ -131,6 +133,7 @@ class Kind(Generic[S]):
     gauges: Mapping[str, Gauge]
     openings: Callable[[str], Mapping[int, S]]  # of the base plan
     part: Callable[[str], Part[S]]
+    data: Callable[[str, int], Eras[Any]]  # of today's file, from a period on
     continued: Callable[[Track[S], str, Initial, Plan | None, int], Track[S]]
 
     def replayed(
@@ -139,11 +142,12 @@ class Kind(Generic[S]):
         """Statements have the part's `name`, and plans its `key`."""
         run, first = self.run, self.run.brief.from_period
         track = self._track(name, tracks.by_name.get(key))
+        eras = self.eras(name, key, tracks)
         facts, inherited = self._facts(name, track, tracks.inherited.get(key, Inherited()))
         if (bound := run.before.bound) is not None and bound > track.period:
             own, _ = self._facts(name, track, inherited, in_scenario=False)
-            track = folded(track, replace(own, missed=missed), self.part(name).rules, bound)
-            inherited = inherited.since(bound)
+            track = folded(track, replace(own, missed=missed), self.part(name).rules(eras), bound)
+            inherited, eras = inherited.since(bound), eras.since(bound)
         # The model's own opening may come from elsewhere than these plans.
         gap_begins = next((begins for begins, stop in run.record.gaps if stop == first), first)
         is_restarted = max(track.period, 0) >= gap_begins and not any(
@@ -151,45 +155,46 @@ class Kind(Generic[S]):
         )
         is_apart = run.begins_as_stated or is_restarted or (not first and 0 in self.openings(key))
         if not (facts or missed or is_apart or track.has_steps or self.openings(key)):
-            return Replayed(track, inherited)
+            return Replayed(track, inherited, eras)
         part, whole = self.part(name), self.continued(track, key, run.record, run.base, first)
-        real, planned, measured_at = replay(whole, replace(facts, missed=missed), part.rules, first)
+        rules = part.rules(eras)
+        real, planned, measured_at = replay(whole, replace(facts, missed=missed), rules, first)
         if isinstance(real, float) and math.isnan(real):
             reason = (
                 "must give a recent level, since an earlier release kept only the withdrawn one"
             )
             raise InputError("", f"storage.{name}.measured", reason)
-        is_as_modelled = part.rules.is_same(real, part.opening)
+        is_as_modelled = rules.is_same(real, part.opening)
         if measured_at is None and is_restarted and not is_as_modelled:
             measured_at = track.period
         is_news = (
-            not part.rules.is_same(real, planned)
+            not rules.is_same(real, planned)
             or (is_apart and not is_as_modelled)
             or _bears_on_a_gap(whole, measured_at, facts.outages)
         )
         if measured_at != first:
             real = _with_reserve(real, part.opening)
-        moot = moot_openings(whole, part.rules)
+        moot = moot_openings(whole, rules)
         track = track.without_openings(moot) if moot else track
         kept = None if part.is_free else track
-        return Replayed(kept, inherited, real if is_news else None, measured_at, moot)
+        return Replayed(kept, inherited, eras, real if is_news else None, measured_at, moot)
 
-    def when_out(self, name: str, tracks: Tracks[S]) -> tuple[Track[S], Sequence[Span]] | None:
-        """Its whole track and its outages, if it has had any. A stamped one was over by the time
-        at which the unit was next measured on."""
+    def eras(self, name: str, key: str, tracks: Tracks[S]) -> Eras[Any]:
+        """Where no plan has recorded any, today's data stand for the earlier ones too."""
+        first = self.run.brief.from_period
+        if known := tracks.eras.get(key):
+            return known.then(self.data(name, first), first)
+        return self.data(name, min(tracks.by_name[key].period if key in tracks.by_name else 0, 0))
+
+    def so_far(
+        self, name: str | None, key: str, tracks: Tracks[S], *, in_scenario: bool = True
+    ) -> tuple[Track[S], Facts[S]]:
+        """Its track up to the first open period. It has no `name` if the file lacks it."""
         run = self.run
-        if not (name in run.events.outages or name in run.events.ended):
-            return None
-        track = self._track(name, tracks.by_name.get(name))
-        whole = self.continued(track, name, run.record, run.base, run.brief.from_period)
-        facts, _ = self._facts(name, track, Inherited())
-        ran = [r.at for r in facts.readings if isinstance(r.state, State) and r.state.on]
-        return whole, [
-            each._replace(
-                ends=min([each.ends, *(at for at in ran if each.is_stamped and at > each.begins)])
-            )
-            for each in facts.outages
-        ]
+        track = self._track(name, tracks.by_name.get(key)) if name else tracks.by_name[key]
+        old = tracks.inherited.get(key, Inherited())
+        facts, _ = self._facts(name or key, track, old, in_scenario=in_scenario)
+        return self.continued(track, key, run.record, run.base, run.brief.from_period), facts
 
     def _track(self, name: str, track: Track[S] | None) -> Track[S]:
         run = self.run

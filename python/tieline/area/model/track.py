@@ -14,6 +14,7 @@ from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from pydantic_core import to_json
 
+from tieline.area.model.eras import Eras, StoreData, UnitData, read_eras
 from tieline.study.errors import FieldError
 from tieline.study.fields import LARGEST_COUNT
 
@@ -135,16 +136,23 @@ class Tracks(Generic[S]):
 
     by_name: Mapping[str, Track[S]] = field(default_factory=dict)
     inherited: Mapping[str, Inherited[S]] = field(default_factory=dict)
+    eras: Mapping[str, Eras[Any]] = field(default_factory=dict)  # up to the horizon's end
 
     def seen_later(self, shift: int) -> "Tracks[S]":
         return Tracks(
             {name: each.seen_later(shift) for name, each in self.by_name.items()},
             {name: each.seen_later(shift) for name, each in self.inherited.items()},
+            {name: each.seen_later(shift) for name, each in self.eras.items()},
         )
 
     def after_a_gap(self, gap: int) -> "Tracks[S]":
         by_name = {name: each.followed_by([Leg.gap(gap)]) for name, each in self.by_name.items()}
-        return Tracks(by_name, self.inherited).seen_later(gap)
+        return replace(self, by_name=by_name).seen_later(gap)
+
+    def with_eras_of(self, later: "Tracks[S]", period: int) -> "Tracks[S]":
+        """From a period on."""
+        eras = {n: self.eras.get(n, each).then(each, period) for n, each in later.eras.items()}
+        return replace(self, eras={**self.eras, **eras})
 
 
 @dataclass(frozen=True)
@@ -164,7 +172,7 @@ class Past:
         if isinstance(document, Past):
             return document
         try:
-            return Past(_read(document["units"]), _read(document["stores"]))
+            return Past(_read(document["units"], UnitData), _read(document["stores"], StoreData))
         except (AttributeError, LookupError, OverflowError, TypeError, ValueError):
             raise FieldError("is not as Tieline wrote it") from None
 
@@ -183,6 +191,8 @@ def _written(tracks: Tracks[S]) -> dict[str, Any]:
             "out": [*old.out],
             "idle_mwh": [*old.idle_mwh.items()],
         }
+    for name, eras in tracks.eras.items():
+        document.setdefault(name, {})["data"] = eras.written()
     return document
 
 
@@ -200,8 +210,8 @@ def _state_text(state: State | float) -> object:
     return None if math.isnan(state) else state
 
 
-def _read(document: dict[str, Any]) -> Tracks[Any]:
-    by_name, inherited = {}, {}
+def _read(document: dict[str, Any], kind: type[UnitData] | type[StoreData]) -> Tracks[Any]:
+    by_name, inherited, eras = {}, {}, {}
     for name, each in document.items():
         if "checkpoint" in each:
             period, heard_from, state = each["checkpoint"]
@@ -211,7 +221,9 @@ def _read(document: dict[str, Any]) -> Tracks[Any]:
             readings = [Reading(int(at), int(at), _state(state)) for at, state in old["readings"]]
             idle_mwh = {int(period): float(mwh) for period, mwh in old.get("idle_mwh", ())}
             inherited[name] = Inherited(readings, [*map(int, old["out"])], idle_mwh)
-    return Tracks(by_name, inherited)
+        if data := each.get("data"):
+            eras[name] = read_eras(data, kind)
+    return Tracks(by_name, inherited, eras)
 
 
 def _leg(text: list[Any]) -> Leg[Any]:
