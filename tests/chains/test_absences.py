@@ -40,6 +40,12 @@ def test_a_vote_counts_only_for_the_periods_confirmed_on_its_files(chain: Chain)
     assert not Absence(chain, "north").run()
 
 
+def test_a_frozen_plan_has_no_prices_that_took_its_reopened_periods_as_given(chain: Chain) -> None:
+    assert chain.run(Request(chain.latest, first=4))
+    assert Absence(chain, "north").run(first=1)
+    assert chain.counts["frozen areas without prices, in a roll by 0"] == 1
+
+
 def test_a_tail_does_not_break_the_ramp_of_a_tie_that_closes(chain: Chain) -> None:
     chain.record_outage("link", TOMORROW[-1:])
     assert chain.run(Request(chain.latest, shift=PERIODS - 1))

@@ -279,10 +279,12 @@ func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 		proposal.FrozenGapBound = new(proposal.GapBound)
 	}
 	stateGap(proposal, &method.Agreement{NoGapBound: strings.Join(slices.Concat(were(key.Held, "held"), were(key.Absent, "absent")), ", and ")})
-	keepHeldEnds(proposal.Basis.Prices, l.pastOfProposal(r).PricesIn(r.grid), r.grid, r.held, int(r.Request.FromPeriod))
+	past, first := l.pastOfProposal(r), int(r.Request.FromPeriod)
+	shift, _ := past.Shift(r.horizon())
+	keepHeldEnds(proposal.Basis.Prices, past.PricesIn(r.grid), r.grid, r.held, first, publish.Reopens(past.Version, shift, first))
 	for _, stated := range r.repriced {
 		if slices.Contains(r.held, stated.Area) {
-			repriceEnds(proposal.Basis.Prices, r.grid, stated, int(r.Request.FromPeriod))
+			repriceEnds(proposal.Basis.Prices, r.grid, stated, first)
 		}
 	}
 }

@@ -39,10 +39,11 @@ func borderPrices(grid *pb.Grid, agreed map[string]method.TiePrices, base []*pb.
 }
 
 // keepHeldEnds gives each held area's ends their prices of the base version, since its plan is the same. Those of an
-// area that has a tie with a reactance depended on the others' plans too, so they are no longer known.
-func keepHeldEnds(prices, base []*pb.Price, grid *pb.Grid, held []string, first int) {
+// area that has a tie with a reactance depended on the others' plans too, so they are no longer known. Nor are any if
+// the run reopens periods.
+func keepHeldEnds(prices, base []*pb.Price, grid *pb.Grid, held []string, first int, reopens bool) {
 	kept := func(area string, perMWh []float64) []float64 {
-		if slices.ContainsFunc(publish.TiesOf(area, grid), func(tie *pb.Tie) bool { return tie.Reactance != nil }) {
+		if reopens || slices.ContainsFunc(publish.TiesOf(area, grid), func(tie *pb.Tie) bool { return tie.Reactance != nil }) {
 			perMWh = publish.KeptPast(perMWh, first)
 		}
 		return publish.KeptPast(perMWh, int(grid.Periods))

@@ -45,7 +45,7 @@ func TestOnlyAHeldAreasOwnEndKeepsItsPrices(t *testing.T) {
 		base = append(base, &pb.Price{Tie: tie.Name, FromPerMwh: []float64{1, 10}, ToPerMwh: []float64{3, 30}, PerMwh: []float64{2, 20}, SpreadPerMwh: []float64{2, 20}})
 	}
 	prices := borderPrices(grid, map[string]method.TiePrices{"out": {From: unknown, To: stated, Agreed: agreed}, "in": {From: stated, To: unknown, Agreed: agreed}}, base)
-	keepHeldEnds(prices, base, grid, []string{"held"}, 1)
+	keepHeldEnds(prices, base, grid, []string{"held"}, 1, false)
 	for i, want := range []string{"[1 10] [3 50] [2 30] [2 40] [false false]", "[1 50] [3 30] [2 40] [2 -20] [false false]"} {
 		if got := describePrice(prices[i]); got != want {
 			t.Errorf("%s has %s, want %s", prices[i].Tie, got, want)
@@ -66,7 +66,7 @@ func TestAHeldAreaWithAReactanceKeepsOnlyItsPast(t *testing.T) {
 	base := []*pb.Price{{Tie: "ac", FromPerMwh: []float64{1, 10}, ToPerMwh: []float64{3, 30}, PerMwh: []float64{2, 20}, SpreadPerMwh: []float64{2, 20}}}
 	stated := method.TiePrices{From: []float64{math.NaN()}, To: []float64{50}, Agreed: []bool{false}}
 	prices := borderPrices(grid, map[string]method.TiePrices{"ac": stated}, base)
-	keepHeldEnds(prices, base, grid, []string{"held"}, 1)
+	keepHeldEnds(prices, base, grid, []string{"held"}, 1, false)
 	if got, want := describePrice(prices[0]), "[1 NaN] [3 50] [2 NaN] [2 NaN] [false false]"; got != want {
 		t.Errorf("it has %s, want %s", got, want)
 	}

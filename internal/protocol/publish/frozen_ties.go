@@ -69,6 +69,12 @@ func FrozenFlows(flows []*pb.Flow, shift int) (shifted []*pb.Flow) {
 	return shifted
 }
 
+// Reopens reports whether a run opens periods that a version kept, whose horizon began `shift` periods earlier. That
+// version's end prices took them as given, so they need not be a frozen plan's marginal costs any more.
+func Reopens(version *pb.Version, shift, first int) bool {
+	return shift+first < int(version.GetOrigin().GetFromPeriod())
+}
+
 // WithoutTails returns flows as clients see them. A tail is no part of the schedule.
 func WithoutTails(flows []*pb.Flow) (shown []*pb.Flow) {
 	for _, flow := range flows {

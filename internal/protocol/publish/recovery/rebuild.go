@@ -166,7 +166,7 @@ func frozenPieces(version *pb.Version, before publish.Base) (pieces []publish.Pi
 		if flow = proto.CloneOf(flow); flow.Prices != nil {
 			kept, prices := min(int(version.Origin.GetFromPeriod()), len(flow.Mw)), flow.Prices
 			for area, end := range map[string]*[]float64{tie.FromArea: &prices.FromPerMwh, tie.ToArea: &prices.ToPerMwh} {
-				if !slices.Contains(absent, area) {
+				if !slices.Contains(absent, area) || publish.Reopens(before.Version, shift, kept) {
 					*end = publish.KeptPast(publish.KeptPast(*end, kept), len(flow.Mw))
 				}
 			}
