@@ -63,6 +63,19 @@ def test_a_counted_trip_stands_although_its_release_deleted_it_on_the_repair(wri
     assert coal_mw(version(write, taken_back, plan, 4))[4:] == [400] * 4
 
 
+def test_a_counted_trip_can_be_taken_back_without_times():
+    def untimed(base, first, events, outages):
+        file = pglib_uc(events, outages) | {"time_periods": PERIODS}
+        del file["start"]
+        return by_built_in_solver(inputs(file, base, first, limit_mw=500), 50)
+
+    plan = untimed(untimed(None, 0, {}, {}), 4, {}, {"coal": {"from": 3, "x-actual_from": 3}})
+    plan = with_notes(plan, "x-units", "coal", {"out": {"3": 4}})
+    assert coal_mw(untimed(plan, 4, {}, {}))[4:] == [0, 0, 100, 200]
+    taken_back = {"taken_back": {"coal": [{"from": 3, "until": 4}]}}
+    assert coal_mw(untimed(plan, 4, taken_back, {}))[4:] == [400] * 4
+
+
 @pytest.mark.parametrize(("is_withdrawn", "right_mwh"), [(False, 1000 - 30), (True, 5000 - 60)])
 def test_a_stores_measurement_from_before_a_roll_can_still_be_withdrawn(is_withdrawn, right_mwh):
     """The lake gives 15 MWh an hour more than flows in."""

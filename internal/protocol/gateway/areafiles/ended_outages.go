@@ -206,22 +206,28 @@ func (all outagesByUnit) recordEnded(dropped []endedOutage, now present) {
 	}
 }
 
-// takenBack is a time out of service that has been withdrawn or restated.
+// takenBack is a time out of service that has been withdrawn or restated. Without times, it has periods.
 type takenBack struct {
-	From  string `json:"from"`
-	Until string `json:"until"`
+	From  any `json:"from"`
+	Until any `json:"until"`
 }
 
 // noteTakenBack is for a plan of format 8, which has its own record of the periods in which a unit was out.
 func (all *events) noteTakenBack(corrected []endedOutage, now present) {
 	const kept = 8
-	if !now.Timed() || len(corrected) == 0 {
+	if len(corrected) == 0 {
 		return
 	} else if all.TakenBack == nil {
 		all.TakenBack = map[string][]takenBack{}
 	}
+	moment := func(since time.Duration) any {
+		if !now.Timed() {
+			return int(since / now.Period)
+		}
+		return timeText(now.Start.Add(since))
+	}
 	for _, e := range corrected {
-		own := append(all.TakenBack[e.unit], takenBack{timeText(now.Start.Add(e.from)), timeText(now.Start.Add(e.until))})
+		own := append(all.TakenBack[e.unit], takenBack{moment(e.from), moment(e.until)})
 		all.TakenBack[e.unit] = own[max(len(own)-kept, 0):]
 	}
 }
@@ -234,15 +240,16 @@ func (all *events) noteEnded(made withOutages, now present) (changes []string) {
 	}
 	for _, unit := range slices.Sorted(maps.Keys(all.Ended)) {
 		all.Ended[unit] = slices.DeleteFunc(all.Ended[unit], func(e endedPeriods) bool {
-			isRestated := slices.ContainsFunc(made.added[unit], func(s stretch) bool { return s.from == time.Duration(e.From)*now.Period })
+			was := stretch{time.Duration(e.From) * now.Period, time.Duration(e.Until) * now.Period}
+			isRestated := slices.ContainsFunc(made.added[unit], func(s stretch) bool { return s.from == was.from })
 			if isRestated {
+				all.noteTakenBack([]endedOutage{{unit: unit, stretch: was}}, now)
 				changes = append(changes, fmt.Sprintf("took back that %s was out from period %d until period %d", unit, e.From, e.Until))
 			}
 			return isRestated
 		})
 	}
 	for _, e := range made.ended {
-
 		if all.Ended == nil {
 			all.Ended = map[string][]endedPeriods{}
 		}

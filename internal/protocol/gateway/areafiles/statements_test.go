@@ -309,6 +309,19 @@ func TestTheTimeThatIsTakenBackOfAnOutageIsNoted(t *testing.T) {
 	}
 }
 
+func TestThePeriodsThatAreTakenBackOfAnOutageAreNotedWithoutTimes(t *testing.T) {
+	for name, between := range map[string]string{"at once": `{"recorded_outages":{"g":{"from":2,"x-actual_from":2}}}`, "after its repair": `{"recorded_outages":{}}`} {
+		d := newDesk(t, 9)
+		installFrom(t, d.store, 1, time.Time{}, `{}`, &pb.Origin{FromPeriod: 9})
+		d.load(`{"recorded_outages":{"g":{"from":2,"x-actual_from":2}}}`)
+		d.load(between)
+		d.load(`{"recorded_outages":{"g":{"from":2,"until":2}}}`)
+		if given, all := givenToRun(t, d.store); !slices.Equal(all.TakenBack["g"], []takenBack{{2.0, 9.0}}) {
+			t.Errorf("%s, the run is given %s", name, given)
+		}
+	}
+}
+
 func TestALiveStudyTakesAMeasurementOfThisHourHoweverFarItHasRolled(t *testing.T) {
 	d := newDesk(t, 9)
 	for _, start := range []int{0, 72, 96} {
