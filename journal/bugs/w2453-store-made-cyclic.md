@@ -6,8 +6,6 @@
 
 **Cause.** The first such run adds the cycle's counter, with zeros for the kept periods. The next took that zero for the closing level.
 
-**Fix.** A plan notes in which periods a store was not cyclic, and a cycle that follows one begins at the published level. We mark those and not the cyclic ones, because stored plans have true closing levels of 0 and no marks.
+**Fix.** A plan marks the periods in which a store was cyclic, and a cycle that follows an unmarked one begins at the published level. The first fix marked the others, which left [W2843](w2843-cyclic-after-an-upgrade.md) and caused [W3100](w3100-old-plans-with-a-store-invalid.md).
 
 **Test.** `test_a_store_that_is_made_cyclic_keeps_its_closing_level`, and the random patches of `test_pypsa_patches.py`.
-
-**Still open,** as W2843: the fault remains if the last kept period was planned by an earlier release.

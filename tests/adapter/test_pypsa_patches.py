@@ -15,7 +15,6 @@ from tieline.study.documents import merge_patch
 from tests.adapter.price_taker import PERIODS, by_built_in_solver, inputs
 from tests.adapter.test_pypsa_attributes import optimum, pypsa
 from tests.adapter.test_pypsa_sizes import SOLVERS, written
-from tests.known_issues import expect, known_issue
 
 SEEDS = range(*map(int, os.environ.get("PATCH_SEEDS", "1:4").split(":")))
 HOURS, ROLL, KEPT = pd.date_range("2090-01-01", periods=2 * PERIODS, freq="h"), 2, 2
@@ -127,21 +126,41 @@ def test_a_store_that_is_made_cyclic_keeps_its_closing_level(tmp_path):
         assert np.ptp(plan.series[LEVEL]) > 10
 
 
-@known_issue(
-    "known issue W2843: If a PyPSA store is made cyclic while an earlier release's plan is in "
-    "force, a second run from the same period closes its cycle at 0. State its last level instead."
-)
-def test_so_does_one_whose_kept_periods_an_earlier_release_planned(tmp_path):
+def as_an_earlier_releases(plan):
+    return replace(plan, series={n: x for n, x in plan.series.items() if "cyclic/" not in n})
+
+
+@pytest.mark.parametrize("is_cyclic", [False, True])
+def test_an_earlier_releases_plan_with_a_store_is_valid(tmp_path, is_cyclic):
+    file = written(network(Random(0)), tmp_path)
+    file["storage_units"]["lake"]["cyclic_state_of_charge"] = is_cyclic
+    given = inputs(file, hour=0)
+    assert not validate(given, as_an_earlier_releases(by_built_in_solver(given))).violations
+
+
+def test_a_cycle_that_an_earlier_release_began_empty_closes_so(tmp_path):
     file = written(network(Random(0)), tmp_path)
     file["loads"]["town"]["p_set"] = [50, 50, 50, 700, 700, 50, 50, 50] * 2
-    plan = by_built_in_solver(inputs(file, hour=0))
-    plan = replace(plan, series={n: x for n, x in plan.series.items() if "/acyclic/" not in n})
+    lake = file["storage_units"]["lake"]
+    lake |= {"cyclic_state_of_charge": True, "state_of_charge_set": [None] * 7 + [0] + [None] * 8}
+    plan = as_an_earlier_releases(by_built_in_solver(inputs(file, hour=0)))
+    assert plan.series[LEVEL][1] > 10
+    del lake["state_of_charge_set"]
+    for _ in range(2):
+        plan = by_built_in_solver(inputs(file, plan, 2, hour=0))
+        assert plan.series[LEVEL][-1] == pytest.approx(0, abs=1e-3)
+
+
+def test_a_store_that_is_made_cyclic_after_an_earlier_releases_plan_keeps_its_level(tmp_path):
+    file = written(network(Random(0)), tmp_path)
+    file["loads"]["town"]["p_set"] = [50, 50, 50, 700, 700, 50, 50, 50] * 2
+    plan = as_an_earlier_releases(by_built_in_solver(inputs(file, hour=0)))
     began_mwh = plan.series[LEVEL][1]
     assert began_mwh > 10
     file["storage_units"]["lake"]["cyclic_state_of_charge"] = True
     for _ in range(2):
         plan = by_built_in_solver(inputs(file, plan, 2, hour=0))
-    expect(plan.series[LEVEL][-1] == pytest.approx(began_mwh), plan.series[LEVEL])
+    assert plan.series[LEVEL][-1] == pytest.approx(began_mwh)
 
 
 def oil(**attributes):

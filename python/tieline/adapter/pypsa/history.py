@@ -37,6 +37,7 @@ _CYCLIC = {"storage_units": "cyclic_state_of_charge", "stores": "e_cyclic"}
 _FOR_EVER = 1_000_000  # periods
 # The kind of counter that says what a budget limited. Plans that earlier releases stored lack it.
 SUBJECT = "subject"
+CYCLIC = "cyclic"  # They lack this too, which marks the periods in which a store was cyclic.
 # Marks a plan whose run has corrected the counters that such a plan left.
 RECOUNTED = "history/periods/recounted"
 
@@ -184,9 +185,14 @@ class History:
         if not np.isnan(stated_mwh := getattr(store, f"{_LEVELS[kind]}_set")[-1]):
             return float(stated_mwh)
         # A later plan's counter is 0 in the kept periods, although no cycle had begun in them.
-        has_begun = counter in self._area.past and not self._last(counter_name("acyclic", item))
+        has_begun = self._last(counter_name(CYCLIC, item)) or self._has_unmarked_cycle(item)
         began_mwh = self._last(counter) if has_begun else self.latest[level]
         return float(np.clip(began_mwh, *store.range_mwh)[-1])
+
+    def _has_unmarked_cycle(self, item: str) -> bool:
+        """One that an earlier release began. It stays so, since a mark would be 0 in its periods."""
+        past = self._area.past
+        return counter_name("cycle", item) in past and counter_name(CYCLIC, item) not in past
 
     def periods_on(self, name: str, generator: Generator) -> int:
         """For how long it has been on before the first open period, or off if that is negative."""
@@ -247,8 +253,9 @@ class History:
                 counters |= {
                     counter_name("exists", item): ones,
                     counter_name("level", item): levels,
-                    counter_name("acyclic", item): ones * (not store.is_cyclic),
                 }
+                if not (store.is_cyclic and self._has_unmarked_cycle(item)):
+                    counters[counter_name(CYCLIC, item)] = ones * store.is_cyclic
                 if store.is_cyclic:  # A cycle that could not close keeps its aim for later runs.
                     closing_mwh = self._closing_mwh(kind, name)
                     aim_mwh = levels[-1] if closing_mwh is None else closing_mwh
@@ -278,7 +285,7 @@ class History:
             kind, last = series.rpartition("/")[0], self._last(series)
             if kind == "history/periods_on" and last:
                 yield series, _counted_on(int(last), zeros)
-            elif kind in ("history/exists", "history/level", "history/cycle", "history/acyclic"):
+            elif kind in ("history/exists", "history/level", "history/cycle", f"history/{CYCLIC}"):
                 yield series, zeros + last
             elif kind.startswith("history/") and self._past(series).any():
                 yield series, zeros  # A series that a plan lacks loses its past.

@@ -19,7 +19,7 @@ from tieline.adapter.pypsa.file import (
     StorageUnit,
     Store,
 )
-from tieline.adapter.pypsa.history import SUBJECT, History
+from tieline.adapter.pypsa.history import CYCLIC, SUBJECT, History
 from tieline.adapter.pypsa.levels import set_levels
 from tieline.area.model.level_price import Miss
 from tieline.area.validator.findings import TOLERANCE_MW
@@ -116,7 +116,9 @@ class Rules:
         slack = {counter_name("periods_on", f"generators/{name}") for name in tripped}
         for name, counter in self._history.counters(self._plan).items():
             stated = self._plan.get(name, 0)
-            if name.startswith(f"history/{SUBJECT}/") and not np.any(stated):
+            if name.startswith((f"history/{SUBJECT}/", f"history/{CYCLIC}/")) and not np.any(
+                stated
+            ):
                 continue
             error = np.abs(stated - counter)
             yield f"the counter {name} is wrong", error - (name in slack)
