@@ -10,4 +10,4 @@
 
 **Test.** `test_a_capacity_that_was_added_after_the_optimisation_is_refused` and `test_one_that_was_optimised_to_nothing_is_not`.
 
-**Limits.** If no store or link of a saved network has run, nothing shows that they were optimised, and `write_area` asks for `fix_optimal_capacities`. A plant that was added after the optimisation but before the network was saved cannot be told from one that was not built, which is open as W2844.
+**Limits.** If no store or link of a saved network has run, nothing shows that they were optimised, and `write_area` asks for `fix_optimal_capacities`. A plant that was added after the optimisation but before the network was saved is [W2844](w2844-plant-added-before-saving.md).

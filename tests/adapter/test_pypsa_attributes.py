@@ -1,7 +1,6 @@
 """A network is read as PyPSA means it, or refused by name."""
 
 import json
-from contextlib import suppress
 
 import numpy as np
 import pandas as pd
@@ -11,7 +10,6 @@ from tieline.area.validator import validate
 from tieline.study import InputError
 
 from tests.adapter.price_taker import PERIODS, by_built_in_solver, inputs
-from tests.known_issues import expect, known_issue
 
 pypsa = pytest.importorskip("pypsa", reason="`make test` installs it")
 
@@ -138,16 +136,22 @@ def test_one_that_was_optimised_to_nothing_is_not(tmp_path, kind):
     write_area(saved(n, tmp_path), tmp_path / "a.json", {"t": "x"})
 
 
-@known_issue(
-    "known issue W2844: An extendable PyPSA plant that is added after the optimisation, and then "
-    "saved with the network, is written with 0 MW. Optimise the network again before you save it."
-)
-def test_a_capacity_that_was_added_before_the_network_was_saved_is_refused(tmp_path):
+@pytest.mark.parametrize("kind", EXTENDABLE)
+def test_a_capacity_that_was_added_before_the_network_was_saved_is_refused(tmp_path, kind):
     optimum(n := network())
-    n.add("Generator", "new", p_nom=300, **EXTENDABLE["Generator"])
-    with suppress(InputError):
+    size = {"Store": "e_nom", "Line": "s_nom"}.get(kind, "p_nom")
+    n.add(kind, "new", **{size: 300}, **EXTENDABLE[kind])
+    with pytest.raises(InputError, match=r"not been optimised.*s\.new"):
         write_area(saved(n, tmp_path), tmp_path / "a.json", {"t": "x"})
-    expect(not (tmp_path / "a.json").exists(), "it was written")
+
+
+def test_a_plant_that_the_optimisation_has_closed_is_written_once_that_is_stated(tmp_path):
+    (n := network()).add("Generator", "old", p_nom=300, capital_cost=1e6, **EXTENDABLE["Generator"])
+    optimum(n)
+    (read := saved(n, tmp_path)).optimize.fix_optimal_capacities()
+    for each in n, read:
+        write_area(each, path := tmp_path / "a.json", {"t": "x"})
+        assert not json.loads(path.read_text())["generators"]["old"].get("p_nom")
 
 
 def test_a_twin_is_written(tmp_path):

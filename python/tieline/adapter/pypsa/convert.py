@@ -106,7 +106,11 @@ def write_area(
 
 
 def _unoptimised(network: "pypsa.Network") -> Iterator[str]:
-    """A network that was read from a file has no model, but has results for all that it had."""
+    """A network that was read from a file has no model, but has results for all that it had.
+
+    Those are zeros for a plant that was added just before it was saved. So only the operator knows
+    whether one with a size of its own is really to have none.
+    """
     model = vars(network).get("_model")
     for components in network.components:
         static = components.static
@@ -120,6 +124,7 @@ def _unoptimised(network: "pypsa.Network") -> Iterator[str]:
             else:
                 results = ("p", "p0", "e", "state_of_charge")
                 chosen = [name for r in results for name in components.dynamic.get(r, ())]
+                chosen = static.index[static.index.isin(chosen) & (static[capacity] == 0)]
             is_chosen &= static.index.isin(chosen) | (static[f"{capacity}_opt"] > 0)
             is_open = static[f"{capacity}_extendable"] & static.active
             for name in static.index[is_open & ~(is_chosen & network.is_solved)]:
