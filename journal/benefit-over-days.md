@@ -35,7 +35,7 @@ A unit is corrected only if both sides had planned the same status. That a unit 
 - **A table that repeats the published flows is not known in advance.** It has the imports that replaced a tripped unit, and the baseline would ramp down for them before the trip. So until the table departs from those flows within a version's horizon, the baseline has that version's own.
 - **Closed ties carry the least that their limits allow.** That needs no knowledge of `outside`. A held tie's brief has its flow for limits, so those come from the coordinator.
 - **Stated flows keep the outside equivalent,** so contingencies are judged as in the run. Closed ties are open, and take no detours.
-- **The loop law is not imposed.** It needs the other areas' baselines. So a table near the published flows can show a loss in a meshed grid: an independent test saw 15% of one area's cost.
+- **The loop law is priced, and not imposed,** since that would need the other areas' baselines. [W2890](bugs/w2890-baseline-ignores-the-loop-law.md) has the options.
 - The solver's own shortfall is priced afterwards, and not offered to it at the user's value. So a low value cannot make the baseline shed load that the area would have served. The same holds for the file's shedding.
 - A shortfall counts from the validator's tolerance on. With the solver's own, 0.0015 MW at the real flows had a period listed apart.
 - With flows on the ties, the real commitment is tried too. Otherwise the heuristic's own gap would show as a gain near the real flows.

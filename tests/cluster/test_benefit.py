@@ -13,7 +13,6 @@ from tieline import Client
 from tieline.client import Gateway
 
 from tests.cluster.rig import Rig, tieline, write_json
-from tests.known_issues import expect, known_issue
 
 HOURS, TIE_MW, START_COST = 6, 80, 1000
 DAYS = ["2030-01-01T00:00Z", "2030-01-02T00:00Z", "2030-01-03T00:00Z", "2030-01-04T00:00Z"]
@@ -281,7 +280,7 @@ def test_a_fixed_flow_is_no_saving_even_while_an_area_is_held(tmp_path):
     assert found["baseline_cost"] == pytest.approx(costs([30] * 8, [200] * 8)[1], abs=1)
 
 
-def looped(scratch, tie_mw, contingencies):
+def looped(scratch, tie_mw, contingencies, rewrite=lambda north: north):
     """North sends hydro to its load over two lines of 300 MW, with a tie at each end.
 
     The ties carry a fifth, and a third after a line's loss.
@@ -299,7 +298,7 @@ def looped(scratch, tie_mw, contingencies):
     units = {"hydro": unit(0, 600, 20, on=True), "oil": unit(0, 600, 100, on=True)}
     consents = {"share_market_flows": True, "share_equivalent": True}
     north = pglib_south(480) | {"thermal_generators": units, "network": network}
-    write_json(rig.study / "areas/north.json", north | consents)
+    write_json(rig.study / "areas/north.json", rewrite(north | consents))
     write_json(rig.study / "areas/south.json", pglib_south(100) | consents)
     tie = {"from": "north", "to": "south", "reactance": 0.1, "limit_mw": tie_mw}
     grid = json.loads((rig.study / "grid.json").read_text())
@@ -324,14 +323,45 @@ def test_the_baselines_contingencies_take_their_detours_over_the_ties(tmp_path):
     assert found["baseline_cost"] == pytest.approx(3 * HOURS * (450 * 20 + 30 * 100), rel=1e-3)
 
 
-@known_issue(
-    "known issue W2890: A `--baseline` that differs from the published flows need not obey the "
-    "loop law, so a meshed area's gain can be too small."
-)
-def test_flows_near_the_published_ones_give_a_gain_near_zero_in_a_loop(tmp_path):
-    with looped(tmp_path, 50, []) as rig:
+def with_gas_beside_less_hydro(north):
+    """Without the law, the baseline would send gas that is not worth its loop flow."""
+    north["thermal_generators"] |= {
+        "hydro": unit(0, 300, 20, on=True),
+        "gas": unit(0, 300, 60, on=True),
+    }
+    north["network"]["generator_bus"]["gas"] = "X"
+    return north
+
+
+def the_same_in_pypsa(north):
+    line = {"bus0": "X", "bus1": "Y", "x": 0.1, "s_nom": 300}
+    units = {"hydro": ("X", 300, 20), "gas": ("X", 300, 60), "oil": ("Y", 600, 100)}
+    return pypsa_south(0) | {
+        "share_market_flows": True,
+        "tie_v_nom": 1,
+        "tie_bus": north["network"]["tie_bus"],
+        "buses": {"X": {}, "Y": {}},
+        "lines": {"first": line, "second": line},
+        "loads": {"load": {"bus": "Y", "p_set": 480}},
+        "generators": {
+            name: {"bus": bus, "p_nom": mw, "marginal_cost": per_mwh}
+            for name, (bus, mw, per_mwh) in units.items()
+        },
+    }
+
+
+@pytest.mark.parametrize("rewrite", [dict, with_gas_beside_less_hydro, the_same_in_pypsa])
+def test_flows_near_the_published_ones_give_a_gain_near_zero_in_a_loop(tmp_path, rewrite):
+    """North's costs are linear there, and its prices are its marginal costs."""
+    with looped(tmp_path, 50, [], rewrite) as rig:
         rig.run().json()
         flows = rig.schedule()["flows"]
         assert against(rig, flows["at-x"], flows["at-y"])["gain"] == 0
-        found = against(rig, *([0.99 * mw for mw in flows[tie]] for tie in ("at-x", "at-y")))
-    expect(abs(found["gain"]) < 0.02 * found["cost"], found["gain"])
+        for x_share, y_share in (0.99, 0.99), (0.8, 1), (1, 0.7):
+            x_mw, y_mw = (
+                [share * mw for mw in flows[tie]]
+                for tie, share in (("at-x", x_share), ("at-y", y_share))
+            )
+            found = against(rig, x_mw, y_mw)
+            assert not found["apart"]
+            assert abs(found["gain"]) < 1e-3 * found["cost"], (x_share, y_share)

@@ -23,6 +23,7 @@ from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator import Verdict, validate
+from tieline.common.arrays import Floats
 from tieline.external.engine import NoProgramError
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.money import typical_price
@@ -97,13 +98,14 @@ def ask_own_solver(inputs: AreaInputs) -> WholePlan:
 class Search:
     """The built-in solver's, for ties whose limits leave no choice. Shortfall is a last resort."""
 
-    def __init__(self, inputs: AreaInputs) -> None:
+    def __init__(self, inputs: AreaInputs, multipliers: Floats | None = None) -> None:
         self.problem = problem = build_problem(inputs)
         self._start, self._solver = inputs.brief.from_period, ColumnRelaxation(problem)
         price = _SHORTFALL_IN_TYPICAL_PRICES * (typical_price(problem.units) or 1)
         market_flows = len(problem.market_flows.by_tie) if problem.market_flows else 0
-        no_prices = np.zeros((len(problem.ties) + market_flows, problem.periods))
-        self._terms = prices_only(no_prices, max(price, least_shortfall_price(problem)))
+        if multipliers is None:
+            multipliers = np.zeros((len(problem.ties) + market_flows, problem.periods))
+        self._terms = prices_only(multipliers, max(price, least_shortfall_price(problem)))
         self._diver = Diver(self._solver, problem, self._terms, seed=0)
         self.root = self._diver.solve(np.full((len(problem.units), problem.periods), FREE, np.int8))
 

@@ -12,8 +12,11 @@ import numpy as np
 
 from tieline.area.alone import Search, ask_own_solver
 from tieline.area.engines.own.model import NoSolutionError
+from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.engines.shedding_first import with_least_shedding
+from tieline.area.engines.translated_engine import engine_for_own_file
 from tieline.area.explain.corrections import Corrections
+from tieline.area.explain.loop_flows import loop_multipliers
 from tieline.area.explain.term import Term
 from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.inputs import AreaInputs
@@ -24,7 +27,8 @@ from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
 from tieline.external.engine import NoProgramError
 from tieline.solvers.problem import InfeasibleAreaError
-from tieline.v1.border_pb2 import Brief
+from tieline.solvers.relaxation import FREE, prices_only
+from tieline.v1.border_pb2 import Brief, FixTask, Task
 
 
 @dataclass(frozen=True)
@@ -113,7 +117,7 @@ def _has_no_news(last: Course, term: Term, inputs: AreaInputs) -> bool:
         and inputs.brief.ties == last.inputs.brief.ties
         and inputs.levels_give_way == last.inputs.levels_give_way
         and inputs.initial.unspent == last.inputs.initial.unspent
-        and not inputs.border  # The network beyond its ties may have changed.
+        and not (inputs.border or inputs.mesh)  # The network beyond its ties may have changed.
         and not any(each.openings for each in now.units.values())
         and not any(each.openings_mwh for each in now.accounts.values())
     )
@@ -121,11 +125,12 @@ def _has_no_news(last: Course, term: Term, inputs: AreaInputs) -> bool:
 
 def _planned(term: Term, inputs: AreaInputs) -> Course | None:
     shortfall_mw = np.zeros(inputs.brief.periods)
+    multipliers = loop_multipliers(term) if inputs.mesh else None
     try:
         if inputs.own:
-            plan = ask_own_solver(inputs).plan
+            plan = _by_own_solver(inputs, multipliers)
         else:
-            search = Search(inputs)
+            search = Search(inputs, multipliers)
             has_flows = any(any(tie.limit_mw) for tie in inputs.brief.ties)
             best = search.best(like=term.published.plan if has_flows else None)
             plan = assemble_plan(inputs, search.problem, best)
@@ -139,6 +144,17 @@ def _planned(term: Term, inputs: AreaInputs) -> Course | None:
     if not shortfall_mw.any():
         plan = with_least_shedding(inputs, plan)
     return Course(term, inputs, plan, shortfall_mw)
+
+
+def _by_own_solver(inputs: AreaInputs, multipliers: Floats | None) -> Plan:
+    """Bids cannot price a market flow."""
+    if multipliers is None:
+        return ask_own_solver(inputs).plan
+    engine = engine_for_own_file(inputs, DEFAULT_SETTINGS)
+    shortfall_price = engine.terms.for_task(Task(), multipliers).shortfall_price(Task())
+    free = np.full((engine.decisions, multipliers.shape[1]), FREE, np.int8)
+    whole = FixTask(share=1, polish=True)
+    return engine.fix(prices_only(multipliers, shortfall_price), free, whole, np.inf)[1].plan()
 
 
 def _are_alike(one: Mapping[str, Floats], other: Mapping[str, Floats], first: int) -> bool:

@@ -106,19 +106,22 @@ class Tally:
                 yield replace(entry, apart=NO_COST if math.isnan(entry.cost) else NO_BASELINE)
             return
         hours, value = baseline.term.published.period_hours, self._shortage_per_mwh
-        costs = [entry.cost for entry, _ in real]
+        costs, of_loops = [entry.cost for entry, _ in real], np.zeros(baseline.term.brief.periods)
         if not baseline.is_real:
             cuts = [periods.start for _, periods in real] + [real[-1][1].stop]
             costs = costs_between(baseline.inputs, baseline.plan, cuts, value).tolist()
+            of_loops = self._others.loop_costs(baseline.term, baseline.plan)
         short_mw: Floats = baseline.shortfall_mw + baseline.plan.shortage(SHED)
         for cost, (entry, periods) in zip(costs, real, strict=True):
             if unpriced_mwh := hours * float(baseline.shortfall_mw[periods].sum()):
                 cost += unpriced_mwh * (math.nan if value is None else value)
             short_mwh = hours * float(short_mw[periods].sum())
+            loop_cost = float(of_loops[periods].sum())
             reasons = {
                 NO_COST: entry.cost,
                 NO_SHORTAGE_VALUE: cost,
-                NO_END_PRICE: entry.extra_income + entry.congestion_income,
+                NO_END_PRICE: entry.extra_income + entry.congestion_income + loop_cost,
             }
             apart = next((why for why, money in reasons.items() if math.isnan(money)), "")
+            cost += 0 if apart else loop_cost
             yield replace(entry, baseline_cost=cost, baseline_shortage_mwh=short_mwh, apart=apart)

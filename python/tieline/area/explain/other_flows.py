@@ -7,7 +7,9 @@ from datetime import datetime
 
 import numpy as np
 
+from tieline.area.explain.loop_flows import loop_costs, loop_multipliers
 from tieline.area.explain.term import Term, from_period
+from tieline.area.model.plan import Plan
 from tieline.common.arrays import Floats
 from tieline.study.forecast.flows import StatedFlows
 from tieline.study.meshed import conducts
@@ -28,6 +30,9 @@ class ClosedTies:
 
     def brief(self, term: Term, flows_mw: Mapping[str, Floats]) -> Brief:
         return _with_fixed_flows(term.brief, flows_mw, connected=())
+
+    def loop_costs(self, term: Term, baseline: Plan) -> Floats:
+        return np.zeros(term.brief.periods)
 
 
 @dataclass(frozen=True)
@@ -50,9 +55,11 @@ class StatedSchedule:
         return flows_mw
 
     def brief(self, term: Term, flows_mw: Mapping[str, Floats]) -> Brief:
-        """After a contingency the flows take their detours over the ties, as in the real run."""
-        real = term.published.brief
-        if not (term.inputs.network and term.inputs.network.contingencies) or term.inputs.own:
+        """After a contingency the flows take their detours over the ties, as in the real run, and
+        its market flows have their prices."""
+        real, network = term.published.brief, term.inputs.network
+        has_detours = network and network.contingencies and not term.inputs.own
+        if not has_detours and loop_multipliers(term) is None:
             return _with_fixed_flows(term.brief, flows_mw, connected=())
         in_use = {tie.name for tie in real.ties if conducts(tie)[real.from_period :].any()}
         connected = [t for t in term.rated_ties if t.HasField("reactance") and t.name in in_use]
@@ -61,6 +68,9 @@ class StatedSchedule:
             brief.outside.susceptances[:] = real.outside.susceptances
             brief.outside.cases[:] = real.outside.cases[term.periods.start - real.from_period :]
         return brief
+
+    def loop_costs(self, term: Term, baseline: Plan) -> Floats:
+        return loop_costs(term, baseline)
 
 
 def _with_fixed_flows(
