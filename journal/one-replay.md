@@ -16,6 +16,7 @@ measurement that is due or else from the checkpoint. [The manual](../docs/real-s
 | Module | Job |
 |---|---|
 | `track.py` | The record, `initial.x-past` |
+| `eras.py` | The data that each period was planned with |
 | `replay.py` | The rules, which are pure, and the same for both formats |
 | `starting_state.py`, `real_state.py` | Feed them in a run, and record the openings |
 | `openings.py`, `as_recorded.py` | Read plans. `check`, reports and tails never replay. |
@@ -42,8 +43,7 @@ The design had been checked against a model with constant limits and one file.
 - **A leg has the store's power.** The notes remembered the inflow with which an outage was counted. Tomorrow's file lacks
   it, so it is inferred from what the plan expected.
 - **A published output always fits.** Otherwise a derating would rewrite how a unit had come back from an earlier trip.
-  Changed ramps and minimum times still do. Keeping each period's limits would mend that, but would apply a published
-  scenario's to the real plant.
+  Changed ramps and minimum times still did, until plans kept [each period's data](data-of-the-past.md).
 - **A daily outage needs a beginning,** or a new one would apply to yesterday. The gateway gives it one.
 
 ## The check

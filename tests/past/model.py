@@ -79,7 +79,7 @@ class Model:
     heard_from: float = -inf
     measurements: list[Measurement] = field(default_factory=list)  # in the order of statement
     outages: list[Outage] = field(default_factory=list)
-    # By hour and name: the state that a plan began the hour with, its row, and the limits of its run.
+    # By hour and name: the state that a plan began the hour with, its row, and its file's limits.
     plans: dict[int, dict[str, tuple[Any, Row, Any]]] = field(default_factory=dict)
 
     def last_measurement(self, name):

@@ -68,7 +68,12 @@ def test_todays_data_do_not_change_the_record(today: dict[str, Any], kept: int) 
     assert record
     assert usual
     assert record.model_copy(update={"past": None}) == true
-    assert record.past == usual.past
+    assert record.past
+    assert usual.past
+    assert record.past.stores == usual.past.stores
+    units, usually = record.past.units, usual.past.units
+    assert (units.by_name, units.inherited) == (usually.by_name, usually.inherited)
+    assert all(units.eras["g"].at(t) == usually.eras["g"].at(t) for t in range(-PERIODS, kept))
 
 
 def test_a_unit_that_a_version_lacks_was_off_in_it() -> None:

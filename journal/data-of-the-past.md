@@ -1,0 +1,29 @@
+# Which data the past is replayed with
+
+## The problem
+
+[The replay](one-replay.md) followed kept periods with the file in force. So a longer minimum down time undid a restart from which a
+version had already begun ([W2972](bugs/w2972-a-later-file-undoes-a-restart.md)). Ramps, a store's capacity and inflow, a link's efficiency and a
+generator's emissions rewrote the past in the same way. The model in `tests/past` had constant limits, and the chains' judge had copied the rule.
+
+With a new file before half of the runs, five of the seven such histories in the built-in format failed on the old code.
+
+## Options
+
+| Option | |
+|---|---|
+| Fold the track into its checkpoint when the data change | Nothing before that could be withdrawn any more. |
+| Trust a published opening | A withdrawal must undo the openings that followed from it. |
+| Freeze a stretch with the data of the first run that keeps it | This is what 33868b8a did in effect, and it needs no test to change. But a file that is loaded at 07:00 would still undo a restart at 04:00 if no run had come between. |
+| The file in force at each time | Only the gateway knows that, and only in a live study. |
+| **The data of the last run that planned the period** | Chosen. If a run follows each new file, that is the file in force. The plan and its limits also fit each other. |
+
+A published scenario's data count too. That had been the objection, but its plan is taken to have been followed, and could only be by its own limits.
+
+## What the code taught
+
+- **A unit that the file lacks needs data too.** With its last ones, a unit that was off its plan took three periods to stop, and one on its plan
+  stopped at once. Two existing tests showed that. It now has no limits then, and so is off.
+- **The data are apart from the tracks,** since a cyclic store has no track in its first plan.
+- **What a PyPSA store must take while it is out is not kept.** It needs a linear programme for each store, in every run.
+- Each era is written only up to its last number that changed, so an inflow that varies costs two numbers a period.
