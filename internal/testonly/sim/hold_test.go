@@ -57,8 +57,10 @@ func (p *promises) auditHeld(g *group, version uint64, plan *toy.Plan) {
 		Prices map[string][]*float64 `json:"x-end_prices"`
 	}
 	_ = json.Unmarshal(now.GetJson(), &stated) // auditPlan has read it.
+	// A new plan has only its own prices. So has one whose last ones took as given what is now open.
+	areGone := isNew || base.Version.Origin.FromPeriod < earlier.Version.Origin.GetFromPeriod()
 	for _, flow := range kept.Flows {
-		for t := int(base.Version.Origin.FromPeriod); isNew && t < len(flow.Prices.FromPerMwh); t++ { // A new plan has only its own.
+		for t := int(base.Version.Origin.FromPeriod); areGone && t < len(flow.Prices.FromPerMwh); t++ {
 			flow.Prices.FromPerMwh[t] = math.NaN()
 			if own := stated.Prices[flow.Tie]; own != nil && own[t] != nil {
 				flow.Prices.FromPerMwh[t] = *own[t]
