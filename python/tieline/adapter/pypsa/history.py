@@ -190,7 +190,7 @@ class History:
         return float(np.clip(began_mwh, *store.range_mwh)[-1])
 
     def _has_unmarked_cycle(self, item: str) -> bool:
-        """One that an earlier release began. It stays so, since a mark would be 0 in its periods."""
+        """One that an earlier release began. It gets no mark, which its periods would lack."""
         past = self._area.past
         return counter_name("cycle", item) in past and counter_name(CYCLIC, item) not in past
 
