@@ -196,8 +196,9 @@ class Chain:
             place = report["version"], request.offset, request.first
             told = (*problem.past.published[: request.offset], *published)
             lapses = frozenset(p for p in problem.past.lapses if p <= request.offset)
-            facts = problem.past.counted, lapses, problem.past.checkpoints, problem.past.data
-            self.versions.append(History(*place, stitched, origin, signs, levels, told, *facts))
+            facts = problem.past.counted, lapses, problem.past.checkpoints
+            version = History(*place, stitched, origin, signs, levels, told, *facts)
+            self.versions.append(replace(version, data=problem.past.data))
             self._count_corrections(problem)
         return True
 

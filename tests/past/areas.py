@@ -43,8 +43,8 @@ class Worker:
         self.versions = []
 
     def load(self, stated, hour, plant=PLANT):
-        times = (hour, HOURS) if self.has_times else (None, PERIODS)
-        self.file = area_file(self.form, stated, *times, plant)
+        start, hours = (hour, HOURS) if self.has_times else (None, PERIODS)
+        self.file = area_file(self.form, stated, start, hours, plant)
 
     def measure(self, measurement):
         self.measurements.append(measurement)

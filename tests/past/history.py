@@ -7,6 +7,7 @@ and store's limits from there.
 from dataclasses import replace
 from math import inf
 from random import Random
+from typing import Any
 
 from tests.past.files import FIRST_STATE, PERIODS, PLANT, STORES, UNITS, opening_of, rows_of
 from tests.past.model import HOUR, TOLERANCE, Measurement, Model, Outage, Standing
@@ -96,7 +97,8 @@ class History:
 
     def _revise(self):
         """A new file has other limits."""
-        rng, plant = self._reviser, self.model.plant
+        rng = self._reviser
+        plant: dict[str, Any] = self.model.plant
         if not (rng and self._has_past and rng.random() < 0.5):
             return
         for name in UNITS:
