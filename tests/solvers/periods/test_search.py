@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 from tieline.area.engines.descent import Descender
 from tieline.solvers.columns.hybrid import dispatcher_for
+from tieline.solvers.columns.relaxation import ColumnRelaxation
+from tieline.solvers.columns.start_cost import last_stop_decides
 from tieline.solvers.periods.dispatch import Charges, Dispatch, steps_mw
 from tieline.solvers.periods.grid import Grid, fits
 from tieline.solvers.periods.search import Search
@@ -24,7 +26,9 @@ def fitting_area(rng, *, ramps):
     """It has a network with contingencies and an outage, and terms on market flows."""
     while not (area := random_area(rng)).units or not area.lines or not area.ties:
         pass
-    units = [replace(unit, startups=unit.startups[-1:]) for unit in area.units]
+    units = [
+        u if last_stop_decides(u) else replace(u, startups=u.startups[-1:]) for u in area.units
+    ]
     if not ramps:
         units = [replace(unit, ramp_up_mw=999, ramp_down_mw=999) for unit in units]
         area = replace(area, reserve_mw=0 * area.reserve_mw)
@@ -123,6 +127,33 @@ def test_it_starts_the_small_unit_behind_a_full_line():
     assert dispatch.solution().cost == pytest.approx(290 * 10 + 2 * (900 + 300) + 2 * 50, abs=0.1)
 
 
+@pytest.mark.parametrize("first_step", [Descent(), Descent(least_gain=1e-5, caution=1)])
+def test_it_keeps_the_unit_whose_reserve_another_cannot_ramp_to(first_step):
+    """The large unit has 400 MW of headroom, but holds only 20 of the 50 MW that are needed."""
+    ones, never = np.ones(4), np.zeros(4, bool)
+
+    def unit(least_mw, most_mw, ramp_mw, fixed, price):
+        curve_mw = np.array([0.0, most_mw - least_mw])
+        return Unit(
+            "unit", 0, least_mw, most_mw, ramp_mw, ramp_mw, most_mw, most_mw, 1, 1, curve_mw,
+            fixed + price * curve_mw, (Startup(0, 1, 1, ~never, never),), True, least_mw, never, never,
+        )  # fmt: skip
+
+    units = unit(100, 500, 20, 1000, 10), unit(0, 40, 40, 50, 90), unit(0, 40, 40, 70, 90)
+    area = AreaProblem(4, 100 * ones, 50 * ones, np.ones(1), (), units, (), ())
+    descender, solver, terms = (
+        Descender(area),
+        ColumnRelaxation(area),
+        prices_only(np.zeros((0, 4)), 1e4),
+    )
+    found = descender.answer(
+        solver, terms, np.zeros((3, 4), bool), FixTask(release=True, descent=first_step)
+    )
+    task = FixTask(descent=Descent(least_gain=1e-5, caution=1))
+    found = descender.answer(solver, terms, found.on > 0.5, task)
+    assert found.on.tolist() == [[1] * 4, [1] * 4, [0] * 4]
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_a_lone_unit_gets_the_best_of_all_its_schedules(seed):
     area = fitting_area(rng := np.random.default_rng(seed), ramps=False)
@@ -156,5 +187,4 @@ def test_what_else_ties_the_periods_together_does_not_fit():
     assert fits(area)
     assert not fits(replace(area, ties=(replace(tie, loss_share=0.01),)))
     assert not fits(replace(area, ties=(replace(tie, ramp_mw=np.ones(area.periods)),)))
-    assert not fits(replace(area, units=(replace(unit, startups=unit.startups * 2),)))
     assert not fits(replace(area, units=(replace(unit, trips_at=1),)))

@@ -99,7 +99,8 @@ class Dispatch:
         units, now = len(on), self.levels.now[..., None]
         for bounds, by_level in ((p.bases.low, self.levels.low), (p.bases.high, self.levels.high)):
             bounds[:-1, :units] = np.take_along_axis(by_level, now, 2)[..., 0].T
-        p.bases.low[:, units] = p.bases.high[:, units] = p.bases.high[:, :units].sum(axis=1)
+        capacity_mw = np.minimum(p.bases.high[:-1, :units], self.levels.reach.T).sum(axis=1)
+        p.bases.low[:-1, units] = p.bases.high[:-1, units] = capacity_mw
         for t in range(len(p.tableau)):
             if is_new and t:  # The period before is a good start.
                 p.bases.place[t], p.bases.piece[t] = p.bases.place[t - 1], p.bases.piece[t - 1]

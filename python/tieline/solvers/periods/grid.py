@@ -17,7 +17,7 @@ def fits(problem: AreaProblem) -> bool:
     return (
         not problem.components
         and not any(tie.loss_share or tie.ramp_mw is not None for tie in problem.ties)
-        and all(len(unit.startups) == 1 and unit.trips_at is None for unit in problem.units)
+        and all(unit.trips_at is None for unit in problem.units)
     )
 
 

@@ -19,7 +19,12 @@ class Rules(NamedTuple):
     min_up: Ints
     min_down: Ints
     initially_on: Bools
-    start_cost: Floats
+    # These are a Fleet's.
+    startup_cost: Floats
+    min_lag: Ints
+    max_lag: Ints
+    always_open: Bools
+    opened_by_stop: Bools
 
 
 class Room(NamedTuple):
@@ -57,6 +62,31 @@ def _steps(levels: Ints) -> int:
 
 
 @helper
+def _start_cost(rules: Rules, unit: int, stop: int, start: int) -> float:
+    """`stop` is the first period off, or -1 if that lies before the horizon."""
+    least = _NEVER
+    for k, cost in enumerate(rules.startup_cost[unit]):
+        is_recent = stop >= 0 and rules.min_lag[unit, k] <= start - stop < rules.max_lag[unit, k]
+        is_opened = is_recent and rules.opened_by_stop[unit, k, start]
+        if is_opened or rules.always_open[unit, k, start]:
+            least = min(least, cost)
+    return least
+
+
+@compiled
+def starts_cost(rules: Rules, unit: int, on: Bools) -> float:
+    """That of all the starts in a unit's commitment."""
+    total, stop, was_on = 0.0, -1, rules.initially_on[unit]
+    for t, is_on in enumerate(on):
+        if is_on and not was_on:
+            total += _start_cost(rules, unit, stop, t)
+        elif was_on and not is_on:
+            stop = t
+        was_on = is_on
+    return total
+
+
+@helper
 def _find_runs(rules: Rules, unit: int, costs: Floats, room: Room) -> None:
     periods, top, was_on = len(costs), rules.top[unit], rules.initially_on[unit]
     (off, on), (no_off, no_on) = (room.sums[0], room.sums[1]), (room.bars[0], room.bars[1])
@@ -71,14 +101,16 @@ def _find_runs(rules: Rules, unit: int, costs: Floats, room: Room) -> None:
         starts = first > 0 or not was_on
         least, room.ended_in[first] = _NEVER, -1
         if not starts or not (was_on or no_off[first]):
-            least = off[first]
+            least = off[first] + starts * _start_cost(rules, unit, -1, first)
         for end in range(first - rules.min_down[unit] + 1):
             cost = room.ended[end] + off[first] - off[end]
             if no_off[end] == no_off[first] and cost < least:
-                least, room.ended_in[first] = cost, end
+                cost += _start_cost(rules, unit, end, first)
+                if cost < least:
+                    least, room.ended_in[first] = cost, end
         if least >= _NEVER / 2:
             continue
-        least, head = least + starts * rules.start_cost[unit], 0.0
+        head = 0.0
         for k in range(min(rises * starts, periods - first)):
             head += costs[first + k, rules.rising[unit, k]] - costs[first + k, top]
         for end in range(min(first + (rules.min_up[unit] if starts else 1), periods), periods + 1):

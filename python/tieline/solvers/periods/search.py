@@ -8,6 +8,7 @@ import numpy as np
 from tieline.common.arrays import Floats, Ints
 from tieline.solvers.periods import simplex
 from tieline.solvers.periods.dispatch import Dispatch
+from tieline.solvers.periods.schedules import starts_cost
 from tieline.solvers.periods.simplex import OFF, Changes
 
 _GOLDEN = 0.618034
@@ -160,9 +161,7 @@ class Search:
         return float(costs[np.arange(len(schedule)), schedule].sum() + starts)
 
     def _starts_cost(self, unit: int, schedule: Ints) -> float:
-        rules, on = self._units.rules, schedule != OFF
-        starts = np.count_nonzero(on[1:] > on[:-1]) + (on[0] > rules.initially_on[unit])
-        return float(starts * rules.start_cost[unit])
+        return starts_cost(self._units.rules, unit, schedule != OFF)
 
     def _gain(self, unit: int, costs: Floats) -> float:
         """Of the unit's best schedule, which it leaves in `_best`."""

@@ -68,7 +68,7 @@ class Work(NamedTuple):
 
 
 class Programmes(NamedTuple):
-    """The first columns are the units, and the next is the sum of their upper bounds."""
+    """The first columns are the units, and the next is their capacity for output and reserve."""
 
     tableau: Floats  # [period, nonbasic, basic]
     first: Ints  # the first edge of each variable's curve, and then the number of all
@@ -84,6 +84,7 @@ class Levels(NamedTuple):
     counts: Ints  # [unit]
     low: Floats  # [unit, period, level]
     high: Floats
+    reach: Floats  # [unit, period]: the most output and reserve that its ramp allows
     fixed_cost: Floats  # [unit, period], of being on
     now: Ints  # [unit, period]
 
@@ -220,7 +221,8 @@ def _begin(p: Programmes, levels: Levels, t: int, unit: int, level: int) -> None
     """Take a period in hand, with one unit at another level."""
     b, units, high = p.bases, len(levels.counts), levels.high[unit, t, level]
     _copy(b, t, -1)
-    p.work.updates[0], capacity = 0, b.high[t, units] + high - b.high[t, unit]
+    p.work.updates[0], reach = 0, levels.reach[unit, t]
+    capacity = b.high[t, units] + min(high, reach) - min(b.high[t, unit], reach)
     for v, low, most in ((unit, levels.low[unit, t, level], high), (units, capacity, capacity)):
         _bound(p, t, v, low, most)
 
@@ -469,7 +471,8 @@ def _at_prices(p: Programmes, levels: Levels, t: int, slot: int, unit: int, out:
         mw = min(max(best, levels.low[unit, t, level]), high)
         if mw != last:
             last, net = mw, _cost(p, t, unit, mw) - price * mw
-        out[level] = net - of_capacity * high + levels.fixed_cost[unit, t]
+        capacity = min(high, levels.reach[unit, t])
+        out[level] = net - of_capacity * capacity + levels.fixed_cost[unit, t]
 
 
 @compiled

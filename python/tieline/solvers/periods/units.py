@@ -6,13 +6,15 @@ from typing import NamedTuple
 import numpy as np
 
 from tieline.common.arrays import Bools, Floats, Ints
-from tieline.solvers.periods.schedules import Room, Rules, cheapest
+from tieline.solvers.columns.fleet import Fleet
+from tieline.solvers.periods.schedules import Room, Rules, cheapest, starts_cost
 from tieline.solvers.periods.simplex import Levels
 from tieline.solvers.problem import NOISE_MW, Unit
 from tieline.solvers.relaxation import Solution
 
 _MOST_STEPS = 8  # of a ramp after a start or before a stop
 _BEND_FACTOR, _BEND_FADING = 1.5, 0.8
+_ROUGH_SHARE = 0.02  # of a unit, by which a relaxation's output may miss its bound
 
 
 class Curve(NamedTuple):
@@ -23,12 +25,15 @@ class Curve(NamedTuple):
 
 
 class Units:
-    """Their levels, rules and curves. Where a ramp has been seen to bind, a curve has a bend."""
+    """Their levels, rules and curves. Ramps count as far as `price_ramps` has seen them."""
 
     def __init__(self, units: Sequence[Unit], periods: int, price: float) -> None:
         self._room, self._noise_price = Room.of(periods), 1e-4 * price
         caps_mw, rising, falling = zip(*map(_caps, units), strict=True)
-        count = np.array([len(each) for each in caps_mw])
+        count, fleet = np.array([len(each) for each in caps_mw]), Fleet.of(units, periods)
+        self._least_mw, self._ramps_up_mw = fleet.minimum_mw[:, None], fleet.ramp_up_mw[:, None]
+        self._cold_costs = np.array([[unit.startups[-1].cost] for unit in units])
+        self._reach_mw = np.full((len(units), periods), np.inf)
         self.rules = Rules(
             count - 1,
             np.array(rising),
@@ -36,7 +41,11 @@ class Units:
             np.array([unit.min_up_periods for unit in units]),
             np.array([unit.min_down_periods for unit in units]),
             np.array([unit.initially_on for unit in units], np.bool_),
-            np.array([unit.startups[-1].cost for unit in units], float),
+            fleet.startup_cost,
+            fleet.min_lag,
+            fleet.max_lag,
+            fleet.always_open,
+            fleet.opened_by_stop,
         )
         low, high = np.zeros((2, len(units), periods, count.max()))
         self.may_be = np.empty((len(units), 2, periods), np.bool_)  # off, and on
@@ -60,14 +69,14 @@ class Units:
         for g, may_be in enumerate(np.stack([~on, on], axis=1)):
             if self.cheapest(g, costs, may_be, now[g]) == np.inf:
                 now[g] = on[g] * self.rules.top[g]
-        return Levels(*self._bounds, self.fixed_cost + self._charges + self._lean, now)
+        fixed_cost = self.fixed_cost + self._charges + self._lean
+        return Levels(*self._bounds, self._reach_mw.copy(), fixed_cost, now)
 
     def cheapest(self, unit: int, costs: Floats, may_be: Bools, schedule: Ints) -> float:
         return cheapest(self.rules, unit, costs, may_be, self._room, schedule)
 
     def start_costs(self, on: Bools) -> Floats:
-        before = np.column_stack([self.rules.initially_on, on[:, :-1]])
-        return np.asarray((on & ~before).sum(axis=1) * self.rules.start_cost)
+        return np.array([starts_cost(self.rules, g, row) for g, row in enumerate(on)])
 
     def cost(self, on: Bools, output_mw: Floats) -> float:
         """Without the bends and the lean."""
@@ -77,16 +86,25 @@ class Units:
         )
         return float(running + self.fixed_cost[on].sum() + self.start_costs(on).sum())
 
-    def price_ramps(self, exact: Solution) -> None:
-        """Bend the curves where an exact dispatch holds a unit back from what its price asks."""
-        if not exact.unit_prices:
+    def price_ramps(self, solution: Solution) -> None:
+        """Learn from a solution that keeps the ramps. They limit each unit's reserve, and its curve
+        is bent where they hold it back from what its price asks."""
+        if not solution.unit_prices:
             return
-        levels, mw, price = self.levels(exact.on > 0.5), exact.output_mw, exact.unit_prices[0]
+        (energy, reserve), on = solution.unit_prices, solution.on > 0.5
+        levels, price = self.levels(on), energy - reserve
+        mw = solution.output_mw / np.maximum(solution.on, 0.5)
+        wanted_mw = np.array(list(map(_output_at, self._plain, energy)))
+        # A unit that is off would follow its price, if it were started.
+        before_mw = np.where(on, mw, wanted_mw.clip(min=self._least_mw))[:, :-1]
+        self._reach_mw[:, 1:] = before_mw + self._ramps_up_mw
+        is_relaxed = (solution.on % 1).any()
+        room_mw = _ROUGH_SHARE * levels.high.max(axis=2) if is_relaxed else NOISE_MW
         for side, (sign, bounds_mw) in enumerate(((-1, levels.low), (1, levels.high))):
             bound_mw = np.take_along_axis(bounds_mw, levels.now[..., None], 2)[..., 0]
             slopes = map(_slopes_at, self._plain, mw + sign * NOISE_MW)
             rent = sign * (price - np.array(list(slopes)))
-            is_held = (sign * (bound_mw - mw) > NOISE_MW) & (rent > self._noise_price)
+            is_held = on & (sign * (bound_mw - mw) > room_mw) & (rent > self._noise_price)
             self._bends_mw[side][is_held] = mw[is_held]
             prices = _BEND_FADING * self._bend_prices[side]
             self._bend_prices[side] = np.maximum(prices, is_held * _BEND_FACTOR * rent)
@@ -94,11 +112,11 @@ class Units:
 
     def lean_toward(self, guide: Floats, times: float) -> None:
         """In a search, a unit pays so many times its fixed costs for leaving a guide."""
-        stakes = np.abs(self.fixed_cost) + self.rules.start_cost[:, None] / guide.shape[1]
+        stakes = np.abs(self.fixed_cost) + self._cold_costs / guide.shape[1]
         self._lean = times * stakes * (1 - 2 * guide)
 
     def forget_ramps(self) -> None:
-        self._bend_prices[:] = 0
+        self._bend_prices[:], self._reach_mw[:] = 0, np.inf
         self._bend()
 
     def _bend(self) -> None:
@@ -114,6 +132,10 @@ class Units:
 def _slopes_at(curve: Curve, mw: Floats) -> Floats:
     pieces = np.searchsorted(curve.edges[1:-1, 0], mw, side="right")
     return np.asarray(curve.slopes[pieces, np.arange(curve.edges.shape[1])])
+
+
+def _output_at(curve: Curve, prices: Floats) -> Floats:
+    return np.asarray(curve.edges[(curve.slopes[:-1] < prices).sum(axis=0), 0])
 
 
 def _caps(unit: Unit) -> tuple[Floats, Ints, Ints]:
