@@ -32,8 +32,6 @@ type descentStep struct {
 
 // descentSettings has the tuned numbers. A gain is a share of an area's cost.
 type descentSettings struct {
-	MostTies    int     `is:"80"`   // with more, it descends quickly
-	OwnShare    float64 `is:"0.05"` // of an area's weights, which a quick descent adds to its response
 	RoundsAStep int     `is:"8"`    // which are two marks
 	SplitShare  float64 `is:"0.3"`  // of pricing's weights on each tie, since no ridges soften them here
 	Step        float64 `is:"0.7"`  // of a curve toward its answer
@@ -43,8 +41,7 @@ type descentSettings struct {
 	Steps       int     `is:"16"`   // from the first gain to the last. With all at once, every area would count on the others' units
 	FirstGain   float64 `is:"1e-2"`
 	LastGain    float64 `is:"3e-5"`
-	Lean        float64 `is:"2"` // at first, while the prices are far from right
-	LeastLean   float64 `is:"0"`
+	Lean        float64 `is:"2"`   // at first, while the prices are far from right
 	Caution     float64 `is:"1.5"` // since the other areas change their units too
 	LastCaution float64 `is:"4"`   // since no step follows to make up for a change
 	AgainSteps  int     `is:"9"`   // of a descent that departs from the best agreement
@@ -52,24 +49,30 @@ type descentSettings struct {
 	Kicks       int     `is:"24"` // of each area, in a step of the attempts between those
 	KickGain    float64 `is:"3e-6"`
 	VainRounds  float64 `is:"500"` // that end the search, however wide the gap. It is mostly the bound's
+
+	// These are for a quick descent.
+	MostTies      int     `is:"80"`    // with more, it descends quickly
+	OwnShare      float64 `is:"0.015"` // of an area's weights, which it adds to its response
+	QuickGain     float64 `is:"1e-5"`
+	QuickLean     float64 `is:"0.1"`
+	QuickSoftest  float64 `is:"0.3"` // since full lines' prices have few rounds in which to rise
+	MendingSteps  int     `is:"7"`   // after the first
+	StepsForRamps int     `is:"3"`   // the last of those, which take an exact dispatch
 }
 
 // The weights adapt at every mark.
 const roundsAMark = 4
 
-// mostResponses keeps an area's full matrices to half of the 16 MB that an order may have.
+// mostResponses keeps an area's full matrices to half of the 16 MB that an order may have. A larger area does without them.
 const mostResponses = 2_000_000
 
 // descends reports whether the run decides its units by descents. Every area must be able to, and one must want to.
 func (r *Run) descends() bool {
 	m := r.Equilibrium.Market
 	able := func(a *area) bool {
-		fits := len(a.Ends)*len(a.Ends)/2*r.Coupling.Periods <= mostResponses
-		return called(a) && a.Descends != pb.Answer_DESCENDS_UNSPECIFIED && !r.isHeld(a.Index) && fits
+		return called(a) && a.Descends != pb.Answer_DESCENDS_UNSPECIFIED && !r.isHeld(a.Index)
 	}
-	// Without the responses, a quick descent is dearer than a dive.
-	return r.Coupling.Meshed() && (!r.descendsQuickly() || len(r.KeepsEquivalent) == 0) &&
-		m.every(able) && m.some(func(a *area) bool { return a.Descends == pb.Answer_DESCENDS_BY_CHOICE })
+	return r.Coupling.Meshed() && m.every(able) && m.some(func(a *area) bool { return a.Descends == pb.Answer_DESCENDS_BY_CHOICE })
 }
 
 func (b *branch) descends() bool { return b.run.descends() }
@@ -77,12 +80,11 @@ func (b *branch) descends() bool { return b.run.descends() }
 // descendsQuickly is for a grid whose rounds are dear, and whose responses take the coordinator seconds.
 func (r *Run) descendsQuickly() bool { return len(r.Coupling.RealTies()) > r.Settings.Descent.MostTies }
 
-// descentSettings gives such a grid fewer steps. Its units keep leaning, or those of its many areas would all flap together.
+// descentSettings gives such a grid fewer and stiffer rounds.
 func (r *Run) descentSettings() descentSettings {
 	s := r.Settings.Descent
 	if r.descendsQuickly() {
-		s.RoundsAStep, s.LastGain, s.LeastLean = roundsAMark, 1e-5, 0.1
-		s.Steps, s.FirstGain, s.AgainSteps, s.AgainGain = 6, 1e-3, 6, 1e-3
+		s.RoundsAStep, s.SplitShare, s.Softest, s.LastGain = roundsAMark, 1, s.QuickSoftest, s.QuickGain
 	}
 	return s
 }
@@ -96,30 +98,45 @@ func startDescent(b *branch) stage {
 		return startDiving(b)
 	}
 	if !b.departs() || r.Best.Held {
-		b.Market.takeDescentsWeights(b.run.Equilibrium.Market)
-		return s.descent(descentStep{Release: true}, s.falling(s.FirstGain, s.Steps)...)
+		b.Market.takeDescentsWeights(r)
+		return r.descentFromRelaxation(0, s.FirstGain, s.Steps)
 	}
 	if b.Market = b.Market.with(r.Best.Areas); number%2 == 1 {
 		first := descentStep{LeastGain: s.KickGain, Caution: s.Caution, Kicks: s.Kicks, PriceRamps: true}
 		return s.descent(first, descentStep{LeastGain: s.KickGain, Caution: 2 * s.Caution, Kicks: s.Kicks})
 	}
 	keptShare := 0.3 + 0.4*rand.New(rand.NewPCG(uint64(number), 0)).Float64()
-	return s.descent(descentStep{Release: true, KeptShare: keptShare}, s.falling(s.AgainGain, s.AgainSteps)...)
+	return r.descentFromRelaxation(keptShare, s.AgainGain, s.AgainSteps)
+}
+
+// descentFromRelaxation lets the gains fall over so many steps. But many areas would all answer the same errors in the prices, and their
+// units would flap together. So in a quick descent each area decides at once, while the prices are still right and its errors are its
+// own. The later steps only mend, with caution. journal/rounding-at-the-equilibrium.md has the measurements.
+func (r *Run) descentFromRelaxation(keptShare, firstGain float64, count int) stage {
+	s := r.descentSettings()
+	if !r.descendsQuickly() {
+		return s.descent(descentStep{Release: true, KeptShare: keptShare}, s.falling(firstGain, count)...)
+	}
+	steps := []descentStep{{Release: true, KeptShare: keptShare, LeastGain: s.LastGain, Caution: s.Caution, Lean: s.QuickLean, Kicks: s.Kicks}}
+	for left := s.MendingSteps; left > 0; left-- {
+		steps = append(steps, descentStep{LeastGain: s.LastGain, Caution: s.LastCaution, Lean: s.QuickLean, PriceRamps: left <= s.StepsForRamps})
+	}
+	return &descending{Steps: steps}
 }
 
 // descendFromDive keeps the units that the dive has fixed.
 func descendFromDive(b *branch) stage {
 	s := b.run.descentSettings()
-	b.Market.takeDescentsWeights(b.run.Equilibrium.Market)
+	b.Market.takeDescentsWeights(b.run)
 	return s.descent(descentStep{PriceRamps: true}, descentStep{LeastGain: 10 * s.LastGain, Caution: s.Caution})
 }
 
-func (m *market) takeDescentsWeights(priced *market) {
+func (m *market) takeDescentsWeights(r *Run) {
 	for i, a := range m.Areas {
-		was := *priced.Areas[i]
+		was := *r.Equilibrium.Market.Areas[i]
 		a.Firmness = was.Firmness
 		m.setPenalty(a, func(t int) (net, split float64) {
-			return was.Penalty.Net[t], was.Penalty.Split[t] * m.settings.Descent.SplitShare
+			return was.Penalty.Net[t], was.Penalty.Split[t] * r.descentSettings().SplitShare
 		})
 	}
 }
@@ -129,7 +146,7 @@ func (s descentSettings) falling(firstGain float64, count int) []descentStep {
 	steps := make([]descentStep, count)
 	for i := range steps {
 		gain := firstGain * math.Pow(s.LastGain/firstGain, float64(i)/float64(count-1))
-		steps[i] = descentStep{LeastGain: gain, Caution: s.Caution, Lean: max(s.Lean*(1-float64(i)/float64(count-3)), s.LeastLean)}
+		steps[i] = descentStep{LeastGain: gain, Caution: s.Caution, Lean: max(s.Lean*(1-float64(i)/float64(count-3)), 0)}
 	}
 	return steps
 }
@@ -150,7 +167,7 @@ func (d *descending) step(b *branch) event {
 		d.Marked = table.Each(m.Areas, func(a *area) point { return a.Latest })
 	case d.Rounds%roundsAMark == 0 && d.Rounds > 0:
 		for i, a := range m.Areas {
-			m.firmBySecants(a, d.Marked[i])
+			b.run.descentSettings().firmBySecants(a, d.Marked[i])
 		}
 		if d.Rounds >= b.run.descentSettings().RoundsAStep {
 			d.Steps, d.Rounds = d.Steps[1:], 0
@@ -188,9 +205,9 @@ func (a *area) noteDigits(task *pb.Task, answer *pb.Answer) {
 }
 
 // firmBySecants moves each row's weight toward the ratio of its price's move to its flow's.
-func (m *market) firmBySecants(a *area, earlier point) {
+func (s descentSettings) firmBySecants(a *area, earlier point) {
 	const noiseMW, mostFactor = 0.3, 9
-	s, weights := m.settings.Descent, a.weights()
+	weights := a.weights()
 	a.Firmness = weights.Map(func(i, t int) float64 {
 		byPriceMW := math.Abs(a.Latest.Multipliers[i][t]-earlier.Multipliers[i][t]) / weights[i][t]
 		ratio := (byPriceMW + noiseMW) / (math.Abs(a.Latest.ExportsMW[i][t]-earlier.ExportsMW[i][t]) + noiseMW)
@@ -225,7 +242,7 @@ func (b *branch) responses() [][]float32 {
 	}
 	if r.Equilibrium.responses == nil {
 		m := r.Equilibrium.Market.copy()
-		m.takeDescentsWeights(r.Equilibrium.Market)
+		m.takeDescentsWeights(r)
 		r.Equilibrium.responses = m.responses(r.KeepsEquivalent)
 	}
 	return table.Each(b.Market.Areas, func(a *area) []float32 {
@@ -250,11 +267,15 @@ func (a *area) withOwnWeights(response []float32, share float64) []float32 {
 
 func (m *market) responses(private []int) [][]float32 {
 	curves, flat := table.Each(m.Areas, m.curve), make([][]float32, len(m.Areas))
-	if len(private) > 1 {
+	shown := m.chosen(func(a *area) bool {
+		fits := len(a.Ends)*len(a.Ends)/2*m.coupling.Periods <= mostResponses
+		return fits && !slices.ContainsFunc(private, func(other int) bool { return other != a.Index })
+	})
+	if len(shown) == 0 {
 		return flat
 	}
 	for _, matrices := range m.coupling.Responses(curves, m.settings.Descent.Steepest*m.TypicalPrice) {
-		for _, a := range m.chosen(func(a *area) bool { return len(private) == 0 || private[0] == a.Index }) {
+		for _, a := range shown {
 			for i := range a.Ends {
 				flat[a.Index] = append(flat[a.Index], table.Each(matrices[a.Index].RawRowView(i)[:i+1], single)...)
 			}

@@ -29,7 +29,8 @@ type firmingSettings struct {
 	MostPrices   float64 `is:"2"`    // typical ones by which its multipliers may then move in a round, or they would overshoot
 	PricesGrowth float64 `is:"1.05"` // of that limit in a round
 	StalledShare float64 `is:"0.7"`  // of its distance that a period keeps from mark to mark
-	Stalls       int     `is:"2"`    // in a row, after which it may lack a unit
+	Stalls       int     `is:"4"`    // in a row, after which it may lack a unit. Before that it mostly has only far to go
+	ShortStalls  int     `is:"2"`    // after which a shortfall is left to the validator
 	MostRounds   int     `is:"80"`   // in whose second half the areas may confirm from further away
 	Premium      float64 `is:"10"`   // usual prices, for a MW off target in their plans
 }
@@ -82,7 +83,7 @@ func (f *firming) step(b *branch) event {
 // mayMendShortfall is false for one that searches have not mended. It may be within the validator's tolerance.
 func (f *firming) mayMendShortfall(m *market) bool {
 	for t, stalls := range f.Stalls {
-		if m.shortIn(t) && stalls < m.settings.Firm.Stalls {
+		if m.shortIn(t) && stalls < m.settings.Firm.ShortStalls {
 			return true
 		}
 	}

@@ -803,6 +803,7 @@ Global___FixTask: _TypeAlias = FixTask  # noqa: Y015
 class Descent(_message.Message):
     """Descent has the area answer with its latest unit commitment, after changing each unit whose change gains enough, with its effect on the
     area's own prices. With `release` it first switches on every unit that its relaxation uses at all, and that relaxation is its guide.
+    If it is to change units in the same call, it takes the largest gains first.
     With Task.expected_residual the answer has residual_change, and no multipliers.
     """
 
@@ -826,8 +827,8 @@ class Descent(_message.Message):
     kicks: _builtins.int
     """So many times the area forces a unit to change, lets the others answer, and keeps the outcome if it gains."""
     price_ramps: _builtins.bool
-    """An answer may break the ramps between running periods. With this, the area first makes an exact dispatch, and wherever
-    a ramp binds in that, a unit's cost then rises beyond its output.
+    """An answer may break the ramps between running periods. With this, the area first makes an exact dispatch. Wherever a ramp
+    binds in that, a unit's cost then rises beyond its output, and its reserve is limited by its ramp from there.
     """
     @_builtins.property
     def response(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:

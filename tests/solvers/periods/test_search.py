@@ -133,10 +133,10 @@ def test_it_keeps_the_unit_whose_reserve_another_cannot_ramp_to(first_step):
     ones, never = np.ones(4), np.zeros(4, bool)
 
     def unit(least_mw, most_mw, ramp_mw, fixed, price):
-        curve_mw = np.array([0.0, most_mw - least_mw])
+        curve_mw, startups = np.array([0.0, most_mw - least_mw]), (Startup(0, 1, 1, ~never, never),)
         return Unit(
             "unit", 0, least_mw, most_mw, ramp_mw, ramp_mw, most_mw, most_mw, 1, 1, curve_mw,
-            fixed + price * curve_mw, (Startup(0, 1, 1, ~never, never),), True, least_mw, never, never,
+            fixed + price * curve_mw, startups, True, least_mw, never, never,
         )  # fmt: skip
 
     units = unit(100, 500, 20, 1000, 10), unit(0, 40, 40, 50, 90), unit(0, 40, 40, 70, 90)

@@ -2194,6 +2194,7 @@ func (x *FixTask) GetDescent() *Descent {
 
 // Descent has the area answer with its latest unit commitment, after changing each unit whose change gains enough, with its effect on the
 // area's own prices. With `release` it first switches on every unit that its relaxation uses at all, and that relaxation is its guide.
+// If it is to change units in the same call, it takes the largest gains first.
 // With Task.expected_residual the answer has residual_change, and no multipliers.
 type Descent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2210,8 +2211,8 @@ type Descent struct {
 	KeptShare float64 `protobuf:"fixed64,5,opt,name=kept_share,json=keptShare,proto3" json:"kept_share,omitempty"`
 	// So many times the area forces a unit to change, lets the others answer, and keeps the outcome if it gains.
 	Kicks uint32 `protobuf:"varint,6,opt,name=kicks,proto3" json:"kicks,omitempty"`
-	// An answer may break the ramps between running periods. With this, the area first makes an exact dispatch, and wherever
-	// a ramp binds in that, a unit's cost then rises beyond its output.
+	// An answer may break the ramps between running periods. With this, the area first makes an exact dispatch. Wherever a ramp
+	// binds in that, a unit's cost then rises beyond its output, and its reserve is limited by its ramp from there.
 	PriceRamps    bool `protobuf:"varint,7,opt,name=price_ramps,json=priceRamps,proto3" json:"price_ramps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

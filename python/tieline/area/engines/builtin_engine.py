@@ -144,6 +144,8 @@ class BuiltinEngine:
         return Bounds(bound, bound)
 
     def whole_unit_bound(self, prices: Terms, residual: float, search_s: float) -> float:
+        if is_large_mesh(self._problem):
+            return -np.inf  # To look for its pockets takes seconds, and meshes have few.
         if isinstance(self._solver, BackedRelaxation) and self._is_large:
             bound, gain = self._solver.pocket_bound(prices, _POCKET_SHARE * residual, search_s)
             if gain:

@@ -28,7 +28,9 @@ log = logging.getLogger(__name__)
 # The rounds cannot close finer than a few first steps. A trial moves flows by whole units.
 _ROUND_STEPS_MW, _TRIAL_STEPS_MW = steps_mw(0.01, 2.2), steps_mw(4, 4)
 _LEAST_USED = 0.05  # of a unit in the relaxation, for which it is switched on
-_MOST_UNIT_PERIODS = 24_000
+_MOST_UNIT_PERIODS = 60_000
+# A search from the relaxation takes the largest gains first, and its lean fades meanwhile.
+_FIRST_GAIN, _FIRST_LEAN, _FALLS = 1e-3, 2, 5
 
 
 def descends(problem: AreaProblem, settings: SearchSettings) -> Answer.Descends.ValueType:
@@ -37,6 +39,13 @@ def descends(problem: AreaProblem, settings: SearchSettings) -> Answer.Descends.
     if problem.market_flows and len(problem.load_share) >= settings.large_network_buses:
         return Answer.DESCENDS_BY_CHOICE
     return Answer.DESCENDS_IF_ASKED
+
+
+def _falling(asked: Descent) -> list[Descent]:
+    """The steps that lead down to this one."""
+    gains = np.geomspace(_FIRST_GAIN, asked.least_gain, _FALLS, endpoint=False)
+    leans = np.linspace(_FIRST_LEAN, 0, _FALLS).clip(min=asked.lean)
+    return [Descent(least_gain=gain, lean=lean) for gain, lean in zip(gains, leans, strict=True)]
 
 
 class Descender:
@@ -59,11 +68,13 @@ class Descender:
             units.price_ramps(solver.solve(terms, on.astype(np.int8)))
         try:
             charges = Charges.plain(terms, len(self._grid.ties), _ROUND_STEPS_MW)
-            if asked.least_gain:
+            if asked.least_gain and task.release:
+                on = self._searched(terms, on, asked, random, _falling(asked))
+            elif asked.least_gain:
                 # From its targets, it would change units to close what the next rounds will.
                 self._rounds.solve(terms, charges, on)
                 here = replace(terms, targets_mw=self._rounds.solution().exports_mw)
-                on = self._searched(here, on, asked, random)
+                on = self._searched(here, on, asked, random, [])
             self._rounds.solve(terms, charges, on)
             return self._rounds.solution()
         except (SolverError, np.linalg.LinAlgError):
@@ -83,9 +94,12 @@ class Descender:
             noise = random.normal(0, 0.1, (len(on), 1))
             self._guide = (relaxed.on + kept * (on - relaxed.on) + noise).clip(0, 1)
         self._units.forget_ramps()
+        self._units.price_ramps(relaxed)
         return self._lawful(wanted)
 
-    def _searched(self, terms: Terms, on: Bools, asked: Descent, random: Generator) -> Bools:
+    def _searched(
+        self, terms: Terms, on: Bools, asked: Descent, random: Generator, before: list[Descent]
+    ) -> Bools:
         units, trials, (rows, periods) = self._units, self._trials, terms.targets_mw.shape
         matrices, ties = np.zeros((periods, rows, rows)), len(self._grid.ties)
         if asked.response:
@@ -93,15 +107,23 @@ class Descender:
         else:
             matrices[:, :ties, :ties] = terms.net_weights[:, None, None]
             matrices[:, np.arange(rows), np.arange(rows)] += terms.tie_weights.T
-        units.lean_toward(self._guide, asked.lean)
+        first, *later = *before, asked
+        units.lean_toward(self._guide, first.lean)
         trials.solve(terms, Charges.full(terms, asked.caution * matrices, _TRIAL_STEPS_MW), on)
         if not self._has_outlets:
             self._grid.watch_outlets(trials.values_mw())
             trials.commit(on)
             self._has_outlets = True
-        cost = max(abs(trials.solution().cost), terms.price_without_costs())
-        self._search.improve(asked.least_gain * cost, asked.kicks, random)
+        self._improve(terms, first, random)
+        for step in later:
+            units.lean_toward(self._guide, step.lean)
+            trials.commit(trials.on)
+            self._improve(terms, step, random)
         return self._lawful(trials.on)
+
+    def _improve(self, terms: Terms, step: Descent, random: Generator) -> None:
+        cost = max(abs(self._trials.solution().cost), terms.price_without_costs())
+        self._search.improve(step.least_gain * cost, step.kicks, random)
 
     def _lawful(self, wanted: Bools) -> Bools:
         """The nearest lawful commitment. To be off where it is wanted counts ten times."""
