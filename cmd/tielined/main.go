@@ -12,7 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline/internal/host/machine"
+	"tieline/internal/method/coupling"
 	"tieline/internal/platform/config"
+	"tieline/internal/platform/identity"
 	"tieline/internal/platform/release"
 	"tieline/internal/platform/replica"
 	"tieline/internal/protocol/coordinator"
@@ -29,13 +31,21 @@ func main() {
 	}
 }
 
+func mostProcessors(node *config.Node) int {
+	const ofAGateway = 8
+	if node.Role == identity.Coordinator {
+		return coupling.MostMeshedCores
+	}
+	return ofAGateway
+}
+
 func serve(command *cobra.Command, node *config.Node, _ []string) error {
 	machine.SlackenTimers()
 	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	log := slog.New(slog.NewJSONHandler(daemon.Unblocked(os.Stderr), nil)).With("node", node.Name)
 	replica.RefuseCallsWhileFrozen()
-	go machine.FitThreadsToLoad(ctx)
+	go machine.FitThreadsToLoad(ctx, mostProcessors(node))
 	go machine.FitGarbageToHeap(ctx)
 	err := daemon.Serve(ctx, node, coordinator.ADMM, log, replica.RestartInPlace, replica.ExitOnceStopping(ctx))
 	if errors.As(err, new(*machine.Stuck)) && ctx.Err() == nil {

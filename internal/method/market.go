@@ -146,12 +146,14 @@ func (m *market) forgetStates() {
 func (m *market) clear() { m.clearWithin(m.curve, nil) }
 
 func (m *market) clearWithin(curve func(*area) coupling.Curve, accuracy *coupling.Accuracy) {
-	curves := table.Each(m.Areas, curve)
+	curves := make([]coupling.Curve, len(m.Areas))
+	m.coupling.Each(len(curves), func(i int) { curves[i] = curve(m.Areas[i]) })
 	m.FlowsMW, m.RampRents = m.coupling.ClearWithin(curves, m.FlowsMW, m.RampRents, accuracy)
 	m.setFlows(m.FlowsMW)
-	for i, a := range m.Areas {
-		a.Terms.Multipliers = m.capped(curves[i].MultipliersAt(a.Terms.ExportsMW))
-	}
+	m.coupling.Each(len(curves), func(i int) {
+		terms := &m.Areas[i].Terms
+		terms.Multipliers = m.capped(curves[i].MultipliersAt(terms.ExportsMW))
+	})
 	m.removeLoops(func(a *area) bool { return movable(a) && !a.hasPlanToFollow() })
 }
 
@@ -196,9 +198,7 @@ func (m *market) curve(a *area) coupling.Curve {
 // setFlows makes the flows the areas' targets.
 func (m *market) setFlows(flowsMW table.Table) {
 	m.FlowsMW = flowsMW
-	for _, a := range m.Areas {
-		a.Terms.ExportsMW = m.coupling.Exports(a.Index, flowsMW)
-	}
+	m.coupling.Each(len(m.Areas), func(i int) { m.Areas[i].Terms.ExportsMW = m.coupling.Exports(m.Areas[i].Index, flowsMW) })
 }
 
 // terms puts the area's terms and penalty in the form in which they cross the border.

@@ -17,12 +17,11 @@ const (
 	// busyLasts bridges the pause between two clearings of a large run.
 	busyLasts = 10 * time.Second
 	loadBeat  = 2 * TickInterval
-	// mostProcessors is as many as a clearing can use. The garbage collector would wake any others too.
-	mostProcessors = 8
 )
 
 // FitThreadsToLoad has the process run on one processor at a time unless it is busy, until the context ends.
-func FitThreadsToLoad(ctx context.Context) {
+// It then has no more than its work can use, since the garbage collector would wake any others too.
+func FitThreadsToLoad(ctx context.Context, mostProcessors int) {
 	all := min(runtime.GOMAXPROCS(1), mostProcessors)
 	var busyAt time.Time
 	for before := processorTime(); AwaitBeat(ctx, loadBeat); {

@@ -1,6 +1,7 @@
 package coupling
 
 import (
+	"iter"
 	"slices"
 
 	"tieline/internal/method/table"
@@ -13,8 +14,9 @@ type Curve struct {
 	Net                         []float64
 	// MarketFlows counts the last rows, which are no part of the net export.
 	MarketFlows int
-	// Ridges is nil, or has some directions d over the area's ties for each period. Each adds d·dᵀ to W.
-	Ridges []table.Table
+	// Each of these is nil, or has some directions d over the area's first rows for each period. A ridge adds d·dᵀ to W, and
+	// a valley takes it off. W must stay positive definite.
+	Ridges, Valleys []table.Table
 }
 
 // slopes returns the two weights that bear on a row, and netMW sums a period over the rows that are exports.
@@ -36,15 +38,28 @@ func (c *Curve) MultipliersAt(exportsMW table.Table) table.Table {
 		net, split := c.slopes(i, t)
 		return c.Multipliers[i][t] - (split*(exportsMW[i][t]-c.ExportsMW[i][t]) + net*movedMW[t])
 	})
-	for t, ridges := range c.Ridges {
-		for _, ridge := range ridges {
-			climbed := along(ridge, exportsMW, t) - along(ridge, c.ExportsMW, t)
-			for i, share := range ridge {
+	for t := range c.Net {
+		for sign, shares := range c.bends(t) {
+			climbed := sign * (along(shares, exportsMW, t) - along(shares, c.ExportsMW, t))
+			for i, share := range shares {
 				multipliers[i][t] -= share * climbed
 			}
 		}
 	}
 	return multipliers
+}
+
+// bends yields a period's ridges and valleys, each after its sign in W.
+func (c *Curve) bends(t int) iter.Seq2[float64, []float64] {
+	return func(yield func(float64, []float64) bool) {
+		for n, byPeriod := range [][]table.Table{c.Ridges, c.Valleys} {
+			for i := 0; byPeriod != nil && i < len(byPeriod[t]); i++ {
+				if !yield(float64(1-2*n), byPeriod[t][i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func along(ridge []float64, exportsMW table.Table, t int) (sum float64) {
@@ -93,9 +108,12 @@ func (c *Coupling) fill(p *period, curves []Curve, t int) {
 			p.linear[end.Tie] -= end.Sign * (curve.Multipliers[i][t] + split*curve.ExportsMW[i][t] + net*netMW)
 			p.split[end.Tie] += split
 		}
-		if curve.Ridges != nil {
-			for _, shares := range curve.Ridges[t] {
-				p.addRidge(c.Ends[area][:len(shares)], shares, along(shares, curve.ExportsMW, t))
+		for sign, shares := range curve.bends(t) {
+			b := bend{c.Ends[area][:len(shares)], shares, sign}
+			if b.addTo(p.linear, -sign*along(shares, curve.ExportsMW, t)); p.law != nil {
+				p.law.addBend(b)
+			} else {
+				c.blocksOf(p).addBend(area, b)
 			}
 		}
 	}
@@ -104,7 +122,7 @@ func (c *Coupling) fill(p *period, curves []Curve, t int) {
 // ClearApart clears the chosen periods without their ramps, and leaves the others as they are.
 func (c *Coupling) ClearApart(curves []Curve, startMW table.Table, chosen []bool) table.Table {
 	h := c.newHorizon(startMW, nil, func(p *period, t int) { c.fill(p, curves, t) })
-	h.each(h.Periods, func(t int) {
+	h.Each(h.Periods, func(t int) {
 		if chosen[t] {
 			h.periods[t].solve()
 			h.periods[t].dropFactors()
@@ -161,6 +179,6 @@ func (c *Coupling) project(wantedMW table.Table, spared func(area, t int) bool, 
 // projectTies takes each tie to within its own limits and ramps.
 func (c *Coupling) projectTies(wantedMW table.Table) table.Table {
 	flowsMW, ones := make(table.Table, len(c.Ties)), slices.Repeat([]float64{1}, c.Periods)
-	c.each(len(c.Ties), func(k int) { flowsMW[k] = c.Ties[k].nearest(wantedMW[k], ones, &tieWork{}) })
+	c.Each(len(c.Ties), func(k int) { flowsMW[k] = c.Ties[k].nearest(wantedMW[k], ones, &tieWork{}) })
 	return flowsMW
 }

@@ -76,8 +76,14 @@ func lattice(random *rand.Rand, areas, periods int, spread float64) (*Coupling, 
 // are as far apart as settling can make them.
 func TestClearingLeavesNoTieAGain(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for trial := range 50 {
+	for trial := range 100 {
 		c, curves := lattice(random, 9+random.IntN(50), 3, 6)
+		for a := 0; trial >= 50 && a < len(curves); a++ {
+			for _, net := range curves[a].Net {
+				ridges := table.Of(random.IntN(4), len(c.Ends[a]), func(int, int) float64 { return math.Sqrt(net) * random.NormFloat64() })
+				curves[a].Ridges = append(curves[a].Ridges, ridges)
+			}
+		}
 		flowsMW := c.clearAfresh(curves, table.Zeros(len(c.Ties), c.Periods))
 		for k, tie := range c.Ties {
 			for p, flow := range flowsMW[k] {

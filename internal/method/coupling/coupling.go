@@ -11,6 +11,7 @@ package coupling
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"gonum.org/v1/gonum/floats"
 
@@ -31,9 +32,10 @@ type Coupling struct {
 	BaseMVA float64
 
 	// These are made when first needed, since a checkpoint leaves them out.
-	loops   []*loopLaw // by period
-	network *laplacian
-	dense   [][]*denseWeights
+	loops    []*loopLaw // by period
+	network  *laplacian
+	dense    [][]*denseWeights
+	meetings func() *meetings
 }
 
 // Tie is one tie-line.
@@ -53,6 +55,8 @@ type Tie struct {
 	RampMW    []float64
 	InitialMW float64
 }
+
+func (tie Tie) areas() [2]int { return [2]int{tie.Sides[0].Area, tie.Sides[1].Area} }
 
 // Side finds one of a tie's two ends: the area, and the end among that area's own.
 type Side struct{ Area, End int }
@@ -84,7 +88,8 @@ func New(grid *pb.Grid, fromPeriod int, base ...*pb.Flow) *Coupling {
 // prepared makes all that is otherwise made when first needed, so that several cores may read it.
 func (c *Coupling) prepared() *Coupling {
 	if c.network == nil {
-		c.network, c.dense = newLaplacian(len(c.Ends), c.Ties), c.denseLimits()
+		c.network, c.dense = newLaplacian(len(c.Ends), table.Each(c.Ties, Tie.areas)), c.denseLimits()
+		c.meetings = sync.OnceValue(c.findMeetings)
 	}
 	for t := 0; c.Meshed() && t < c.Periods; t++ {
 		c.law(t)
@@ -173,7 +178,7 @@ func (c *Coupling) Bound(multipliers []table.Table, limitPrices table.Table) flo
 		sum += floats.Dot(prices, c.Limits[l].MostMW)
 	}
 	rents := make([]float64, len(c.RealTies()))
-	c.each(len(rents), func(k int) {
+	c.Each(len(rents), func(k int) {
 		from, to, spread := c.Ties[k].Sides[0], c.Ties[k].Sides[1], tolls[k]
 		for t, toll := range spread {
 			spread[t] = multipliers[from.Area][from.End][t] - multipliers[to.Area][to.End][t] - toll

@@ -8,15 +8,19 @@ import (
 
 // An envelope is the lower triangle of a symmetric matrix, without the zeros with which its rows begin. Its Cholesky
 // factor has the same shape (Jennings 1966), and takes its place. Row i has the columns first[i] to i.
+//
+// Its last few pivots may be negative. The matrix is then L·S·Lᵀ, where the diagonal S has the pivots' signs.
 type envelope struct {
-	first   []int
-	rows    [][]float64
-	entries []float64
+	negative int
+	first    []int
+	rows     [][]float64
+	entries  []float64
 }
 
 // reset makes a matrix of zeros, in the old one's memory if that suffices.
-func (e *envelope) reset(first []int) {
+func (e *envelope) reset(first []int, negative int) {
 	size := 0
+	e.negative = negative
 	for i, column := range first {
 		size += i + 1 - column
 	}
@@ -27,16 +31,19 @@ func (e *envelope) reset(first []int) {
 	}
 }
 
+func (e *envelope) at(i, j int) *float64 { return &e.rows[i][j-e.first[i]] }
+
 // factor takes a few rows at a time, which stay in the first cache while the earlier ones pass by. It stores the diagonal's
 // inverse. Rows may depend on each other, where a library would give up, so each pivot has a floor above its rounding error.
 func (e *envelope) factor() {
 	const together = 8
+	positive := len(e.rows) - e.negative
 	for top := 0; top < len(e.rows); top += together {
 		end, leftmost := min(top+together, len(e.rows)), top
 		for _, column := range e.first[top:end] {
 			leftmost = min(leftmost, column)
 		}
-		for j := leftmost; j < end; j++ {
+		for j := leftmost; j < min(end, positive); j++ {
 			earlier, start := e.rows[j], e.first[j]
 			last := len(earlier) - 1
 			if own := earlier[last]; j >= top {
@@ -50,9 +57,30 @@ func (e *envelope) factor() {
 			}
 		}
 	}
+	for i := positive; i < len(e.rows); i++ {
+		e.finishNegative(i, positive)
+	}
 }
 
-// forward divides by the factor, and backward by its transpose.
+// finishNegative factors a row's columns from the first negative pivot on, by which all such rows have begun.
+func (e *envelope) finishNegative(i, positive int) {
+	for j := positive; j <= i; j++ {
+		from := max(e.first[i], e.first[j])
+		rest := signedDot(e.rows[i][from-e.first[i]:j-e.first[i]], e.rows[j][from-e.first[j]:j-e.first[j]], positive-from) - *e.at(i, j)
+		if j < i {
+			*e.at(i, j) = rest * *e.at(j, j)
+		} else {
+			*e.at(i, i) = 1 / math.Sqrt(max(rest, 1e-12))
+		}
+	}
+}
+
+// signedDot adds the first so many products, and subtracts the others.
+func signedDot(one, other []float64, added int) float64 {
+	return floats.Dot(one[:added], other[:added]) - floats.Dot(one[added:], other[added:])
+}
+
+// forward divides by L, and backward by S·Lᵀ.
 func (e *envelope) forward(values []float64) {
 	for i, row := range e.rows {
 		last := len(row) - 1
@@ -61,6 +89,7 @@ func (e *envelope) forward(values []float64) {
 }
 
 func (e *envelope) backward(values []float64) {
+	floats.Scale(-1, values[len(values)-e.negative:])
 	for i := len(e.rows) - 1; i >= 0; i-- {
 		last := len(e.rows[i]) - 1
 		values[i] *= e.rows[i][last]

@@ -41,7 +41,7 @@ type rampedTie struct {
 // newHorizon has the caller give each period its costs.
 func (c *Coupling) newHorizon(startMW, startRents table.Table, fill func(p *period, t int)) *horizon {
 	h := &horizon{Coupling: c.prepared(), periods: make([]*period, c.Periods)}
-	h.each(c.Periods, func(t int) { h.periods[t] = c.periodAt(t, startMW, startRents, fill) })
+	h.Each(c.Periods, func(t int) { h.periods[t] = c.periodAt(t, startMW, startRents, fill) })
 	return h
 }
 
@@ -75,7 +75,7 @@ func (h *horizon) rents() table.Table {
 
 // clearApart clears each period by itself, and reports whether those flows keep the ramps.
 func (h *horizon) clearApart() bool {
-	h.each(h.Periods, func(t int) {
+	h.Each(h.Periods, func(t int) {
 		h.periods[t].solve()
 		h.periods[t].dropFactors()
 	})
@@ -131,7 +131,7 @@ func (h *horizon) newRampedTie(k int, startMW []float64, startRents table.Table)
 func (h *horizon) followRamps() {
 	sizesMW := make([]float64, len(h.ramped))
 	for step, firstMW := 0, 0.0; step < mostRampSteps; step++ {
-		h.each(len(h.ramped), func(n int) { sizesMW[n] = h.follow(h.ramped[n]) })
+		h.Each(len(h.ramped), func(n int) { sizesMW[n] = h.follow(h.ramped[n]) })
 		sizeMW := floats.Sum(sizesMW)
 		if firstMW = max(firstMW, sizeMW); sizeMW <= max(rampAccuracy*firstMW, 1e-6) {
 			return
@@ -194,7 +194,7 @@ func (h *horizon) follow(tie rampedTie) (sizeMW float64) {
 
 // draw is the periods' half of a step.
 func (h *horizon) draw() {
-	h.each(h.Periods, func(t int) {
+	h.Each(h.Periods, func(t int) {
 		p := h.periods[t]
 		for n := range h.ramped {
 			h.ramped[n].draw(p, t, math.Inf(-1), math.Inf(1))
@@ -229,7 +229,7 @@ func (h *horizon) hasRoom(tie rampedTie, t int, pull float64) bool {
 // unpin clears the periods again, with each ramped tie free within its share of the ramps' slack. The steps over the ramps end
 // some MW short in a long horizon, and in a price spike each of those would move the price by hundreds of typical ones.
 func (h *horizon) unpin() {
-	h.each(h.Periods, func(t int) {
+	h.Each(h.Periods, func(t int) {
 		p := h.periods[t]
 		for _, tie := range h.ramped {
 			p.low[tie.k], p.high[tie.k] = h.Ties[tie.k].roomAround(tie.allowedMW, t)
@@ -261,7 +261,7 @@ func (tie *Tie) roomAround(flowsMW []float64, t int) (lowMW, highMW float64) {
 // has a reactance is only ever drawn. The others may be unable to keep a limit by themselves. So each limit gives way, by
 // a share of what the pinned ties would have, as its price rises above the given one.
 func (h *horizon) pin(share float64, limitPrices table.Table) {
-	h.each(h.Periods, func(t int) {
+	h.Each(h.Periods, func(t int) {
 		p := h.periods[t]
 		yields := p.step
 		clear(yields)

@@ -209,7 +209,7 @@ func (c *Coupling) products(cuts []Cut) boxqp.Matrix {
 // eachInTurn is each for calls of very unequal length. A core takes the next whenever it is free.
 func (c *Coupling) eachInTurn(n int, call func(i int)) {
 	var next atomic.Int64
-	c.each(mostCores, func(int) {
+	c.Each(mostCores, func(int) {
 		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
 			call(i)
 		}

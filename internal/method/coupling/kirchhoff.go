@@ -25,7 +25,7 @@ func (c *Coupling) angleWeights(area, t int, circulation []float64) []float64 {
 // If negative reactances cancel the others, no such flows exist, and they are infinite.
 func (c *Coupling) Physical(flowsMW table.Table) table.Table {
 	physicalMW := table.Each(flowsMW, slices.Clone)
-	c.prepared().each(c.Periods, func(t int) {
+	c.prepared().Each(c.Periods, func(t int) {
 		law := c.law(t)
 		if len(law.loops) == 0 {
 			return
@@ -50,7 +50,7 @@ func (c *Coupling) Physical(flowsMW table.Table) table.Table {
 // circulations reads the price of the loop law off the multipliers on market flows, in a table by tie. That price is a circulation in each period.
 func (c *Coupling) circulations(prices table.Table) table.Table {
 	circulations := table.Zeros(c.Periods, len(c.Ties))
-	c.prepared().each(c.Periods, func(t int) {
+	c.prepared().Each(c.Periods, func(t int) {
 		onMarketFlows, circulation := prices.Column(t), circulations[t]
 		for _, loop := range c.law(t).loops {
 			side := c.Ties[loop[0].Tie].Sides[0]

@@ -20,15 +20,17 @@ type laplacian struct {
 	joined []int
 }
 
-func newLaplacian(areas int, ties []Tie) *laplacian {
-	l, neighbours := &laplacian{node: make([]int, areas), first: []int{0}}, make([][]int, areas)
+// newLaplacian takes the two areas of each tie.
+func newLaplacian(areas int, ties [][2]int) *laplacian {
+	l, neighbours, adjacent := &laplacian{node: make([]int, areas), first: []int{0}}, make([][]int, areas), make([]bool, areas*areas)
 	join := func(a, b int) {
-		if a != b && !slices.Contains(neighbours[a], b) {
+		if a != b && !adjacent[a*areas+b] {
+			adjacent[a*areas+b], adjacent[b*areas+a] = true, true
 			neighbours[a], neighbours[b] = append(neighbours[a], b), append(neighbours[b], a)
 		}
 	}
 	for _, tie := range ties {
-		join(tie.Sides[0].Area, tie.Sides[1].Area)
+		join(tie[0], tie[1])
 	}
 	var left, order []int
 	for a := range areas {
@@ -58,7 +60,7 @@ func newLaplacian(areas int, ties []Tie) *laplacian {
 		}
 	}
 	for _, tie := range ties {
-		a, b := l.node[tie.Sides[0].Area], l.node[tie.Sides[1].Area]
+		a, b := l.node[tie[0]], l.node[tie[1]]
 		l.ends, l.edge = append(l.ends, [2]int{a, b}), append(l.edge, l.between(min(a, b), max(a, b)))
 	}
 	return l
@@ -71,7 +73,8 @@ func (l *laplacian) between(a, b int) int {
 	if a == b {
 		return len(l.later)
 	}
-	return l.first[a] + slices.Index(l.laterOf(a), b)
+	place, _ := slices.BinarySearch(l.laterOf(a), b)
+	return l.first[a] + place
 }
 
 // factor turns the edges' conductances into their shares of their nodes' pivots, and the nodes' conductances to ground

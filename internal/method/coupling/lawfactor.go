@@ -17,7 +17,9 @@ import (
 // journal/hundreds-of-ties.md has the measurements.
 type lawFactor struct {
 	*loopLaw
-	ridges []ridge
+	// bends begins with so many ridges, and ends with the valleys.
+	bends  []bend
+	ridges int
 	// lower is nil until it has been factored.
 	lower *envelope
 	// absorbsHolds says that every held tie is taken out of the factor. Otherwise only those that cannot move are, and each
@@ -29,34 +31,41 @@ type lawFactor struct {
 	pulls []float64
 }
 
-// A ridge adds half the square of a weighted sum of an area's exports to a period's cost. In the factor it is like a loop
-// whose angles may sum to their price, and comes after the loops.
-type ridge struct {
+// A bend adds half the square of a weighted sum of an area's exports to a period's cost, times its sign. In the factor it is like
+// a loop whose angles may sum to their price, times that sign.
+type bend struct {
 	ends   []End
 	shares []float64
+	sign   float64
 }
 
-func (r ridge) at(flowsMW []float64) (sum float64) {
-	for i, end := range r.ends {
-		sum += end.Sign * r.shares[i] * flowsMW[end.Tie]
+func (b bend) at(flowsMW []float64) (sum float64) {
+	for i, end := range b.ends {
+		sum += end.Sign * b.shares[i] * flowsMW[end.Tie]
 	}
 	return sum
 }
 
-func (r ridge) addTo(values []float64, factor float64) {
-	for i, end := range r.ends {
-		values[end.Tie] += end.Sign * r.shares[i] * factor
+func (b bend) addTo(values []float64, factor float64) {
+	for i, end := range b.ends {
+		values[end.Tie] += end.Sign * b.shares[i] * factor
 	}
 }
 
-// addRidge takes the sum at which it costs nothing.
-func (p *period) addRidge(ends []End, shares []float64, level float64) {
-	if p.law == nil { // Without loops, the factor has only the ridges.
-		p.law = &lawFactor{loopLaw: &loopLaw{places: make([]*[2]int, len(p.z))}, absorbsHolds: true, pulls: make([]float64, len(p.z))}
+func (f *lawFactor) addBend(b bend) {
+	if b.sign > 0 {
+		f.bends, f.ridges = slices.Insert(f.bends, f.ridges, b), f.ridges+1
+	} else {
+		f.bends = append(f.bends, b)
 	}
-	r := ridge{ends, shares}
-	r.addTo(p.linear, -level)
-	p.law.ridges = append(p.law.ridges, r)
+}
+
+// rowOf places the ridges after the loops. The valleys come after the net exports too, since the cost is convex only with all else.
+func (f *lawFactor) rowOf(bend int) int {
+	if bend < f.ridges {
+		return len(f.loops) + bend
+	}
+	return len(f.lower.rows) - len(f.bends) + bend
 }
 
 // A law with fewer loops is factored anew as quickly as a row is added to it.
@@ -85,19 +94,20 @@ func (f *lawFactor) factor(p *period) {
 	if f.reduced = map[int][]float64{}; f.lower == nil {
 		f.lower = spareEnvelopes.Get().(*envelope)
 	}
-	loops, first := len(f.loops)+len(f.ridges), slices.Clone(f.first)
-	for _, r := range f.ridges {
+	first := slices.Clone(f.first)
+	for _, b := range f.bends {
 		column := len(f.loops)
-		for _, end := range r.ends {
+		for _, end := range b.ends {
 			if touched, _ := f.column(end.Tie); len(touched) > 0 {
 				column = min(column, touched[0])
 			}
 		}
 		first = append(first, column)
 	}
-	f.lower.reset(append(first, make([]int, len(p.net))...))
-	sums, exports := make([]float64, loops), f.lower.rows[loops:]
-	f.addRidgeProducts(p, exports)
+	top, valleys := len(f.loops)+f.ridges, len(f.bends)-f.ridges
+	f.lower.reset(slices.Insert(first, top, make([]int, len(p.net))...), valleys)
+	sums, exports := make([]float64, len(f.loops)), table.Zeros(len(p.net), top+valleys)
+	f.addBendProducts(p, exports)
 	for _, b := range f.blocks {
 		b.addProducts(f.lower, p.compliances, sums)
 		if ends := p.network.ends[b.ties[0]]; ends[0] != ends[1] {
@@ -112,35 +122,39 @@ func (f *lawFactor) factor(p *period) {
 	}
 	for n, row := range exports {
 		for e := p.network.first[n]; e < p.network.first[n+1]; e++ {
-			floats.AddScaled(exports[p.network.later[e]][:loops], p.shares[e], row[:loops])
+			floats.AddScaled(exports[p.network.later[e]], p.shares[e], row)
 		}
-		floats.Scale(math.Sqrt(p.inverses[n]), row[:loops])
-		row[loops+n] = 1
+		floats.Scale(math.Sqrt(p.inverses[n]), row)
+		copy(f.lower.rows[top+n], row[:top])
+		*f.lower.at(top+n, top+n) = 1
+		for valley, entry := range row[top:] {
+			*f.lower.at(f.rowOf(f.ridges+valley), top+n) = entry
+		}
 	}
 	f.lower.factor()
 }
 
-// addRidgeProducts fills in the ridges' rows, and their columns of the rows for the net exports.
-func (f *lawFactor) addRidgeProducts(p *period, exports table.Table) {
+// addBendProducts fills in the bends' rows, and their columns of U.
+func (f *lawFactor) addBendProducts(p *period, exports table.Table) {
 	movesMW := make([]float64, len(p.z))
-	for n, r := range f.ridges {
-		own := len(f.loops) + n
+	for n, b := range f.bends {
+		own := f.rowOf(n)
 		row, first := f.lower.rows[own], f.lower.first[own]
-		r.addTo(movesMW, 1)
-		for _, end := range r.ends {
+		b.addTo(movesMW, 1)
+		for _, end := range b.ends {
 			k := end.Tie
 			movesMW[k] *= p.compliances[k]
-			exports[p.network.ends[k][0]][own] += movesMW[k]
-			exports[p.network.ends[k][1]][own] -= movesMW[k]
+			exports[p.network.ends[k][0]][len(f.loops)+n] += movesMW[k]
+			exports[p.network.ends[k][1]][len(f.loops)+n] -= movesMW[k]
 			loops, weights := f.column(k)
 			for i, l := range loops {
 				row[l-first] += movesMW[k] * weights[i]
 			}
 		}
-		for other, earlier := range f.ridges[:n+1] {
-			row[len(f.loops)+other-first] = earlier.at(movesMW)
+		for other, earlier := range f.bends[:n+1] {
+			row[f.rowOf(other)-first] = earlier.at(movesMW)
 		}
-		row[own-first]++
+		row[own-first] += b.sign
 		clear(movesMW)
 	}
 }
@@ -176,11 +190,19 @@ func (f *lawFactor) reduce(flowsMW []float64) []float64 {
 	}
 	angles := make([]float64, len(f.lower.rows))
 	f.addAngles(angles, flowsMW)
-	for n, r := range f.ridges {
-		angles[len(f.loops)+n] = r.at(flowsMW)
+	for n, b := range f.bends {
+		angles[f.rowOf(n)] = b.at(flowsMW)
 	}
 	f.lower.forward(angles)
 	return angles
+}
+
+// dot is the product of two sets of angles under the inverse of this part, once both have been reduced.
+func (f *lawFactor) dot(one, other []float64) float64 {
+	if f == nil {
+		return 0
+	}
+	return signedDot(one, other, len(one)-f.lower.negative)
 }
 
 // reducedOf takes the step by which the ties answer a constraint's price.
@@ -198,8 +220,8 @@ func (f *lawFactor) reducedOf(constraint int, step []float64) []float64 {
 func (f *lawFactor) price(reduced []float64) {
 	f.lower.backward(reduced)
 	clear(f.pulls)
-	for n, r := range f.ridges {
-		r.addTo(f.pulls, reduced[len(f.loops)+n])
+	for n, b := range f.bends {
+		b.addTo(f.pulls, reduced[f.rowOf(n)])
 	}
 	for _, b := range f.blocks {
 		prices := table.Each(b.loops, func(l int) float64 { return reduced[l] })

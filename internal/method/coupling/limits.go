@@ -66,7 +66,7 @@ func (c *Coupling) denseLimits() [][]*denseWeights {
 	for t := range dense {
 		dense[t] = make([]*denseWeights, len(c.Limits))
 	}
-	c.each(len(c.Limits), func(l int) {
+	c.Each(len(c.Limits), func(l int) {
 		limit := c.Limits[l]
 		for t := range dense {
 			changes := func(w Weight) bool { return at(w.Series, t) != at(w.Series, t-1) }
@@ -129,7 +129,7 @@ func (c *Coupling) LimitPrices(prices table.Table) table.Table {
 func (c *Coupling) Tolls(limitPrices table.Table) table.Table {
 	tolls := table.Zeros(len(c.Ties), c.Periods)
 	if limitPrices != nil {
-		c.prepared().each(len(tolls), func(k int) { c.addTolls(tolls[k], 1, k, limitPrices) })
+		c.prepared().Each(len(tolls), func(k int) { c.addTolls(tolls[k], 1, k, limitPrices) })
 	}
 	return tolls
 }
@@ -148,7 +148,7 @@ func (c *Coupling) addTolls(to []float64, share float64, k int, limitPrices tabl
 func (c *Coupling) ExcessesMW(flowsMW table.Table) table.Table {
 	excessesMW := table.Zeros(len(c.Limits), c.Periods)
 	if len(c.Limits) > 0 {
-		c.prepared().each(c.Periods, func(t int) {
+		c.prepared().Each(c.Periods, func(t int) {
 			z := flowsMW.Column(t)
 			for l, dense := range c.dense[t] {
 				excessesMW[l][t] = floats.Dot(dense.weights[:len(z)], z) - c.Limits[l].MostMW[t]

@@ -58,6 +58,11 @@ func scatteredCurves(random *rand.Rand, c *Coupling, marketFactor float64) (curv
 		for range c.Periods {
 			curve.Ridges = append(curve.Ridges, table.Of(random.IntN(4), curve.MarketFlows, func(int, int) float64 { return 0.3 * random.NormFloat64() }))
 		}
+		for t := range c.Periods { // Together these take off no more than the rows' own weights.
+			curve.Valleys = append(curve.Valleys, table.Of(random.IntN(3), len(ends), func(_, i int) float64 {
+				return (2*random.Float64() - 1) * math.Sqrt(curve.Own[i][t]/float64(2*len(ends)))
+			}))
+		}
 		curves = append(curves, curve)
 	}
 	return curves

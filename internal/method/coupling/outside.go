@@ -45,7 +45,7 @@ func (c *Coupling) reached(area int, by func(Tie) bool) []int {
 // AddOutsides gives some areas theirs. It returns the first of them beyond which the reactances cancel, or -1.
 func (c *Coupling) AddOutsides(areas []int) (singular int) {
 	outsides := make([]*Outside, len(areas))
-	c.prepared().each(len(areas), func(n int) { outsides[n], _ = c.Outside(areas[n]) })
+	c.prepared().Each(len(areas), func(n int) { outsides[n], _ = c.Outside(areas[n]) })
 	for n, area := range areas {
 		if c.Meshes[area].Outside = outsides[n]; outsides[n] == nil {
 			return area

@@ -12,34 +12,35 @@ const (
 	// A core is worth waking for so many ties times periods, and more than mostCores gain nothing.
 	cellsForACore = 3000
 	mostCores     = 8
-	// With the loop law a period takes milliseconds, and the areas' cores are idle meanwhile.
-	mostMeshedCores = 24
+	// MostMeshedCores is for the loop law. A period then takes milliseconds, and the areas' cores are idle meanwhile.
+	MostMeshedCores = 24
 )
 
-// each makes n independent calls, on several cores if the grid is large. So no result depends on their number.
+// Each makes n independent calls, on several cores if the grid is large. So no result depends on their number.
 // A panic reaches the caller, who may be able to end just the one run.
-func (c *Coupling) each(n int, call func(i int)) {
+func (c *Coupling) Each(n int, call func(i int)) {
 	var failure atomic.Value
+	var taken atomic.Int64
 	var others sync.WaitGroup
 	most := mostCores
 	if c.Meshed() {
-		most = mostMeshedCores
+		most = MostMeshedCores
 	}
 	cores := max(min(runtime.GOMAXPROCS(0), most, len(c.Ties)*c.Periods/cellsForACore), 1)
-	work := func(core int) {
+	work := func() {
 		defer func() {
 			if cause := recover(); cause != nil {
 				failure.Store(fmt.Sprintf("%v\n%s", cause, debug.Stack()))
 			}
 		}()
-		for i := core * n / cores; i < (core+1)*n/cores; i++ {
-			call(i)
+		for i := int(taken.Add(1)); i <= n; i = int(taken.Add(1)) {
+			call(i - 1)
 		}
 	}
-	for core := range cores - 1 {
-		others.Go(func() { work(core) })
+	for range cores - 1 {
+		others.Go(work)
 	}
-	work(cores - 1)
+	work()
 	if others.Wait(); failure.Load() != nil {
 		panic(failure.Load())
 	}

@@ -12,7 +12,7 @@ import (
 //
 //	Σ ties (linear·z + ½ split·z²) + Σ areas ½ net·(the area's net export)².
 //
-// Its Hessian is never formed: journal/growth.md shows what that cost. It keeps its solution and its factors,
+// Its Hessian is formed only in blocks.go: journal/growth.md shows what that cost. It keeps its solution and its factors,
 // so after a small change in `linear` it is solved again by substitution alone.
 type period struct {
 	network *laplacian
@@ -22,6 +22,8 @@ type period struct {
 	rows                        []row
 	// law is nil unless ties with a reactance form a loop.
 	law *lawFactor
+	// blocks is nil unless the curves have bends, and there is no law to take them.
+	blocks *blockFactor
 	// noiseMW is how far the flows may pass a row before it binds.
 	noiseMW float64
 
@@ -166,7 +168,7 @@ func (p *period) findStep() {
 	substitute := func(excessMW float64) {
 		n := len(prices)
 		factors := p.schurRow(n)
-		prices = append(prices, (excessMW+floats.Dot(p.reduced[n], angles)-floats.Dot(factors[:n], prices))/factors[n])
+		prices = append(prices, (excessMW+p.law.dot(p.reduced[n], angles)-floats.Dot(factors[:n], prices))/factors[n])
 	}
 	for _, k := range p.stops {
 		substitute(p.step[k] - p.z[k])
@@ -209,6 +211,9 @@ func (p *period) findGradient() {
 	for k, nodes := range ends {
 		gradient[k] = linear[k] + split[k]*z[k] + (exports[nodes[0]] - exports[nodes[1]])
 	}
+	if p.blocks != nil {
+		p.blocks.addGradient(gradient, z)
+	}
 }
 
 func (p *period) addRowPrices() {
@@ -223,6 +228,10 @@ func (p *period) addRowPrices() {
 // respond sets the step by which the free ties answer a gradient, without regard to the rows. By Woodbury's
 // identity it follows from one price change for each area, as currents follow from potentials.
 func (p *period) respond(gradient []float64) {
+	if p.blocks != nil {
+		p.blocks.respond(p, gradient)
+		return
+	}
 	prices, ends := p.potentials, p.network.ends
 	gradient, compliances, step := gradient[:len(ends)], p.compliances[:len(ends)], p.step[:len(ends)]
 	clear(prices)
@@ -274,6 +283,10 @@ func (p *period) factorTies() {
 	if !stale {
 		return
 	}
+	if p.blocks != nil {
+		p.blocks.factor(p)
+		return
+	}
 	clear(p.shares)
 	for k, edge := range p.network.edge {
 		p.shares[edge] += p.compliances[k]
@@ -306,9 +319,9 @@ func (p *period) extend(constraint int, own, give float64) float64 {
 			moveMW = floats.Dot(p.rows[p.binding[n-len(p.stops)]].weights, p.step)
 		}
 		factors := p.schurRow(n)
-		p.schur = append(p.schur, -(moveMW+floats.Dot(other, reduced)+floats.Dot(factors[:n], p.schur[first:]))/factors[n])
+		p.schur = append(p.schur, -(moveMW+p.law.dot(other, reduced)+floats.Dot(factors[:n], p.schur[first:]))/factors[n])
 	}
-	pivot := max(own-floats.Dot(reduced, reduced)-floats.Dot(p.schur[first:], p.schur[first:]), 1e-12*own, 1e-100)
+	pivot := max(own-p.law.dot(reduced, reduced)-floats.Dot(p.schur[first:], p.schur[first:]), 1e-12*own, 1e-100)
 	p.schur, p.reduced = append(p.schur, math.Sqrt(pivot+give)), append(p.reduced, reduced)
 	return pivot / own
 }

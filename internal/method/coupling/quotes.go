@@ -31,7 +31,7 @@ func (c *Coupling) FitToQuotes(prices, flowsMW table.Table, quotes func(area int
 		offered[area] = c.Rows(area, prices)
 	}
 	fitted := table.Each(prices, slices.Clone)
-	c.each(c.Periods, func(t int) {
+	c.Each(c.Periods, func(t int) {
 		scatters, joined := make([]scatter, len(c.Ends)), make([]bool, len(c.Ties))
 		for area := range scatters {
 			scatters[area] = scatterOf(quotes(area), offered[area], t, noise)

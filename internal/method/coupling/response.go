@@ -13,7 +13,7 @@ import (
 // left out, except that a closed tie cannot move. It returns nil if the weights are too far apart to tell.
 func (c *Coupling) Responses(curves []Curve, steepest float64) [][]*mat.Dense {
 	responses, noFlowsMW := make([][]*mat.Dense, c.Periods), table.Zeros(len(c.Ties), c.Periods)
-	c.prepared().each(c.Periods, func(t int) {
+	c.prepared().Each(c.Periods, func(t int) {
 		compliances := c.periodAt(t, noFlowsMW, nil, func(p *period, t int) { c.fill(p, curves, t) }).inverseHessian()
 		byArea := make([]*mat.Dense, len(c.Ends))
 		for area, ends := range c.Ends {

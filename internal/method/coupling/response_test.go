@@ -15,7 +15,7 @@ func TestAResponseIsWhatTwoClearingsShow(t *testing.T) {
 	c := continent(random, 2, 2, 3, 1, 1e6)
 	curves := scatteredCurves(random, c, 1)
 	for area := range curves {
-		curves[area].Ridges = nil
+		curves[area].Ridges, curves[area].Valleys = nil, nil
 	}
 	responses := c.Responses(curves, 1e8)[0]
 	for area := range curves {
