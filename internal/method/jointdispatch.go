@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"gonum.org/v1/gonum/floats"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
@@ -16,11 +18,13 @@ import (
 // linear programme. Its flows are thrown away. journal/joint-prices.md has the measurements.
 
 const (
-	// The first clearings are along ridges, and twice as many among many ties. Later they would keep the last digits from settling.
-	ridgedRounds, mostRounds = 30, 1000
+	// The first clearings are along ridges and fitted to secants, and more of them among many ties. Later they would keep the last digits from settling.
+	ridgedRounds, manyRidgedRounds, mostRounds = 30, 80, 1000
+	// An area that steers begins with pricing's weights, and with this share of those on its market flows.
+	marketShare = 0.3
 	// These are the first weights of an area that does not steer, in typical prices for a MW.
 	firstWeight, firstSplitWeight = 0.02, 0.002
-	// A price is known if it has kept within this share of itself for two windows, and if the means of the last one leave
+	// A price is known if it has kept within this share of itself for two spans of rounds, and if the means of the last one leave
 	// no area in its period further than this from its targets. A smaller price than leastShare of the typical one counts as that.
 	steadyShare, balancedMW, leastShare = 0.01, 0.3, 0.1
 	// Those MW are for a tie that carries this much or is not full.
@@ -29,11 +33,14 @@ const (
 	// other areas' multipliers so many times further from their terms than an area's own.
 	slidingMW, distantFactor = 3, 3
 	// There a period counts as short once a multiplier has grown by this factor in so many windows in a row, to so many typical prices.
-	risingFactor, risingWindows, runawayPrices = 1.05, 4, 10
-	// Answers this near to their terms need no second window.
+	risingFactor, risingWindows, runawayPrices = 1.05, 4, 50
+	// A dispatch that misses the loop law by no more than this still has prices.
+	lawsSlackMW = 0.1
+	// Answers this near to their terms need no second span.
 	exactShare, exactlyMW = 0.001, 0.01
 	// The last few prices take the longest. So once this share is known, the rounds go on for only a quarter as long again, or among many ties for one window.
-	enoughKnown = 0.97
+	// There they end at once with the second share.
+	enoughKnown, nearlyAllKnown = 0.97, 0.99
 	// Units ramp for a period that is short, so the prices this near to it rest on how the shortfall is counted.
 	rampingPeriods = 2
 	// A store carries the charge for a shortfall to any period. That is so high that even a small part of it is over so many typical prices.
@@ -54,6 +61,8 @@ type jointDispatch struct {
 	Rounds int
 	// ManyTies says that rounds are dear, and that some of the many rows are always on the move.
 	ManyTies bool
+	// RanAway marks the periods in which a multiplier has kept climbing. The rounds do not wait for those, nor hasten their climb.
+	RanAway []bool
 	// LastRound is set once enough prices are known.
 	LastRound int
 	// Began is the time that was left when the first round was opened, and Asked when the latest was.
@@ -78,14 +87,14 @@ func startJointDispatch(b *branch) *jointDispatch {
 	if !m.some(m.isJoined) {
 		return nil
 	}
-	d := &jointDispatch{Market: m.copy(), Began: r.Budget.Left, ManyTies: r.Budget.ManyTies}
+	d := &jointDispatch{Market: m.copy(), Began: r.Budget.Left, ManyTies: r.Budget.ManyTies, RanAway: make([]bool, r.Coupling.Periods)}
 	d.Market.FlowsMW, d.Market.RampRents = r.Best.FlowsMW, nil
 	for i, a := range m.Areas {
 		d.Market.Areas[i] = b.dispatchedFrom(a)
 		d.Areas = append(d.Areas, newDispatchedArea(m, d.Market.Areas[i], a.Ties > 0 && !r.isHeld(i)))
 	}
 	if d.Windows = startWindows(d.Market, ridgedRounds); d.ManyTies {
-		d.Windows.RidgedRounds *= 2
+		d.Windows.RidgedRounds = manyRidgedRounds
 	}
 	return d
 }
@@ -108,7 +117,11 @@ func (b *branch) dispatchedFrom(a *area) *area {
 				return table.Clamp(weight, softestWeight*typical, stiffestWeight*typical)
 			})
 		}
-		from.setWeights(within(a.Penalty.Net), table.Each(a.weights(), within))
+		weights := a.weights()
+		for _, row := range weights[a.Ties:] {
+			floats.Scale(marketShare, row)
+		}
+		from.setWeights(within(a.Penalty.Net), table.Each(weights, within))
 	}
 	return from
 }
@@ -156,7 +169,7 @@ func (d *jointDispatch) ask(b *branch) {
 func (d *jointDispatch) clear() {
 	const mostPasses = 8
 	m := d.Market
-	c, curves := m.coupling, table.Each(m.Areas, m.windowCurve)
+	c, curves := m.coupling, m.fittedCurves(func(a *area) []point { return d.Areas[a.Index].Answers }, d.RanAway)
 	m.FlowsMW, m.RampRents = c.Clear(curves, m.FlowsMW, m.RampRents)
 	d.ClearingMW = make([]float64, c.Periods)
 	hasRamps := slices.ContainsFunc(c.Ties, func(tie coupling.Tie) bool { return !math.IsInf(slices.Min(tie.RampMW), 1) })
@@ -167,9 +180,7 @@ func (d *jointDispatch) clear() {
 		d.ClearingMW = table.Row(c.Periods, func(t int) float64 { return table.Table{movedMW.Column(t)}.Largest() })
 	}
 	m.setFlows(m.FlowsMW)
-	for n, a := range m.Areas {
-		a.Terms.Multipliers = curves[n].MultipliersAt(a.Terms.ExportsMW)
-	}
+	c.Each(len(curves), func(n int) { m.Areas[n].Terms.Multipliers = curves[n].MultipliersAt(m.Areas[n].Terms.ExportsMW) })
 }
 
 func (d *jointDispatch) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
@@ -205,19 +216,23 @@ func (d *jointDispatch) keepsUp(b *budget) bool {
 	return d.Rounds > 2 || taken <= allowed || d.Rounds == 1 && taken <= firstCallRounds*allowed
 }
 
-// absorb takes in a whole round, and judges the prices at the end of a window or if the answers meet their terms.
+// absorb takes in a whole round, and judges the prices at the end of a span or if the answers meet their terms.
 func (d *jointDispatch) absorb(b *branch) {
 	typical, areas := cmp.Or(b.Market.TypicalPrice, 1), d.called()
 	d.Windows.absorb(d.Market, func(a *area) bool { return d.Areas[a.Index].Called })
 	for _, own := range areas {
-		own.absorb(d.Windows.length())
+		own.absorb(d.span())
 	}
 	for n, own := range d.Areas {
-		own.Leverage = d.Market.leverage(d.Market.Areas[n])
+		a := d.Market.Areas[n]
+		own.Leverage = d.Market.leverage(a)
+		if own.Answers = append([]point{a.Latest}, own.Answers[:min(len(own.Answers), mostSecants)]...); a.Quotes == nil {
+			own.Answers = nil
+		}
 	}
 	agreed := d.periodsIn(exactlyMW, func(own *dispatchedArea, t int) bool { return own.isExact(t, leastShare*typical) })
-	isExact, endsWindow := !slices.Contains(agreed, false), d.Windows.ended()
-	if !isExact && !endsWindow {
+	isExact, endsSpan := !slices.Contains(agreed, false), d.Rounds%d.span() == 0
+	if !isExact && !endsSpan {
 		return
 	}
 	mw, factor := balancedMW, 1.0
@@ -231,8 +246,16 @@ func (d *jointDispatch) absorb(b *branch) {
 		agreed = d.periodsIn(balancedMW/10, func(own *dispatchedArea, t int) bool { return rests(own, t, factor) })
 	}
 	d.Agreed, d.LimitPrices = agreed, b.run.Coupling.LimitPrices(d.Market.RampRents)
-	d.Short = d.shortPeriods(typical)
 	for n, own := range d.Areas {
+		if own.Called && d.Windows.ended() {
+			own.noteRises(d.Windows.Earlier[n].Multipliers)
+		}
+	}
+	d.Short = d.shortPeriods(typical)
+	for t := range d.RanAway {
+		d.RanAway[t] = d.RanAway[t] || d.runsAway(t, typical)
+	}
+	for _, own := range d.Areas {
 		if !own.Called {
 			continue
 		}
@@ -243,10 +266,18 @@ func (d *jointDispatch) absorb(b *branch) {
 		own.state(typical, d.Short, func(i, t int) bool {
 			return d.isKnown(t) && (isExact || atRest[t] && own.isSteady(i, t, leastShare*typical))
 		})
-		if endsWindow {
-			own.endWindow(d.Windows.Earlier[n].Multipliers)
+		if endsSpan {
+			own.endSpan()
 		}
 	}
+}
+
+// span is the number of rounds from one judgement to the next. It is a window, or half of one where fitted curves bring dear rounds on several times as fast.
+func (d *jointDispatch) span() int {
+	if d.ManyTies && d.Rounds <= d.Windows.RidgedRounds {
+		return windowRounds / 2
+	}
+	return d.Windows.length()
 }
 
 // shortPeriods says in which of them the prices may rest on a shortfall.
@@ -259,10 +290,14 @@ func (d *jointDispatch) shortPeriods(typical float64) []bool {
 	}
 	short := make([]bool, len(served))
 	for t := range served {
-		short[t] = slices.Contains(served[max(t-rampingPeriods, 0):min(t+rampingPeriods+1, len(served))], false) ||
-			d.ManyTies && slices.ContainsFunc(d.called(), func(own *dispatchedArea) bool { return own.runsAway(t, typical) })
+		short[t] = slices.Contains(served[max(t-rampingPeriods, 0):min(t+rampingPeriods+1, len(served))], false) || d.runsAway(t, typical)
 	}
 	return short
+}
+
+func (d *jointDispatch) runsAway(t int, typical float64) bool {
+	return d.ManyTies && slices.ContainsFunc(d.called(), func(own *dispatchedArea) bool { return own.runsAway(t, typical) }) &&
+		slices.ContainsFunc(d.called(), func(own *dispatchedArea) bool { return own.MeanOff.ExportsMW.Exceeds(t, lawsSlackMW) })
 }
 
 // periodsIn says in which of them something holds for every area, and the clearing is accurate to some MW.
@@ -280,7 +315,7 @@ func (d *jointDispatch) isDone(b *branch) bool {
 	unknown, all, budget := 0, 0, b.run.Budget
 	for _, a := range b.Market.chosen(b.Market.isJoined) {
 		for t := 0; d.Areas[a.Index].Called && t < b.run.Coupling.Periods; t++ {
-			if d.Agreed == nil || !d.Short[t] || !d.Agreed[t] && !d.ManyTies {
+			if d.Agreed == nil || !d.Short[t] && !d.RanAway[t] || !d.Agreed[t] && !d.ManyTies {
 				unknown, all = unknown+unknownIn(table.Table{d.Areas[a.Index].Stated.Column(t)}), all+a.Ties
 			}
 		}
@@ -290,7 +325,8 @@ func (d *jointDispatch) isDone(b *branch) bool {
 			d.LastRound = d.Rounds + windowRounds
 		}
 	}
-	isLast := d.Windows.ended() && d.Rounds >= min(cmp.Or(d.LastRound, math.MaxInt), mostRounds)
+	isLast := d.Rounds%d.span() == 0 && d.Rounds >= min(cmp.Or(d.LastRound, math.MaxInt), mostRounds)
+	isLast = isLast || d.ManyTies && float64(unknown) <= (1-nearlyAllKnown)*float64(all)
 	return unknown == 0 || isLast || d.Began-budget.Left > budget.part(dispatchShare) || budget.spare() < budget.roundTime()
 }
 

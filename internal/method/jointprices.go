@@ -20,7 +20,10 @@ type dispatchedArea struct {
 	Short               []bool
 	Leverage            table.Table
 
-	// MeanOff is over the present window, and Ranges are those of its prices in that and the last.
+	// Answers has its last few, latest first, for as long as its curve is fitted to them.
+	Answers []point
+
+	// MeanOff is over the present span, and Ranges are those of its prices in that and the last.
 	MeanOff point
 	Ranges  [2]priceRange
 	// Rises counts, for each period, the windows in a row over which its largest multiplier has climbed, to Largest.
@@ -40,7 +43,7 @@ func newDispatchedArea(m *market, a *area, isCalled bool) *dispatchedArea {
 	return own
 }
 
-// absorb takes in a round that is one of so many in its window.
+// absorb takes in a round that is one of so many in its span.
 func (own *dispatchedArea) absorb(rounds int) {
 	was := own.Ranges[0]
 	own.MeanOff, own.Ranges[0] = own.MeanOff.plus(1/float64(rounds), own.Off), priceRange{
@@ -49,13 +52,16 @@ func (own *dispatchedArea) absorb(rounds int) {
 	}
 }
 
-// endWindow takes the mean of the area's multipliers in it.
-func (own *dispatchedArea) endWindow(multipliers table.Table) {
+// noteRises takes the mean of the area's multipliers in a window.
+func (own *dispatchedArea) noteRises(multipliers table.Table) {
 	for t, was := range own.Largest {
 		if own.Rises[t], own.Largest[t] = own.Rises[t]+1, floats.Norm(multipliers.Column(t), math.Inf(1)); !(own.Largest[t] > risingFactor*was) {
 			own.Rises[t] = 0
 		}
 	}
+}
+
+func (own *dispatchedArea) endSpan() {
 	ties, periods := len(own.Prices), len(own.Rises)
 	own.MeanOff, own.Ranges = own.MeanOff.zero(), [2]priceRange{{everywhere(ties, periods, math.Inf(1)), everywhere(ties, periods, math.Inf(-1))}, own.Ranges[0]}
 }
@@ -85,7 +91,7 @@ func (m *market) leverage(a *area) table.Table {
 	return leverage
 }
 
-// rests reports whether the window's mean distance from the area's terms is within some MW, and within a share of each multiplier or of a least price.
+// rests reports whether the span's mean distance from the area's terms is within some MW, and within a share of each multiplier or of a least price.
 func (own *dispatchedArea) rests(t int, mw, share, leastPrice float64) bool {
 	off, smallest := own.MeanOff, own.smallestPrice(t, leastPrice)
 	for i, row := range off.Multipliers {
