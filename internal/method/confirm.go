@@ -72,7 +72,7 @@ func (c *confirming) step(b *branch) event {
 		if c.noteMiss(b); c.triesAProof(b) {
 			return pending
 		}
-		if c.Circling || c.Pump.inVain(b) && !c.nearlyClosedRoundSlowArea(b) {
+		if c.Circling || heldTooDearly(b) || c.Pump.inVain(b) && !c.nearlyClosedRoundSlowArea(b) {
 			return stuck
 		}
 		c.Pump.stroke(b)

@@ -221,9 +221,12 @@ func (b *branch) confirmTask(a *area, task *pb.ConfirmTask) *pb.Task {
 
 func holding(b *branch) bool { return b.Attempt.Holding }
 
-// holdingInVain reports whether the plans so far are too dear, or too slow to agree.
-func holdingInVain(b *branch) bool {
-	return b.StageRounds >= b.run.Settings.Warm.HoldingRounds || b.Market.optimalityResidual() > b.run.allowedGap()
+// holdingInVain reports whether the plans are too slow to agree.
+func holdingInVain(b *branch) bool { return b.StageRounds >= b.run.Settings.Warm.HoldingRounds }
+
+// heldTooDearly need not wait for a slow area's plan, which could only add to the residuals.
+func heldTooDearly(b *branch) bool {
+	return holding(b) && b.Market.optimalityResidual() > b.run.allowedGap()
 }
 
 // negotiate goes on to look for new flows. Those that were held remain to be compared with them.

@@ -111,6 +111,20 @@ func TestASlowAreaHoldsTheFlowsInOneCall(t *testing.T) {
 	}
 }
 
+func TestASlowAreaIsNotAwaitedOnceTheOthersHoldTheFlowsTooDearly(t *testing.T) {
+	m := slowTrial(t, "east").follow(slowTrial(t, "east").version())
+	m.traders["west"].lumpLoss = 1e4
+	m.border = func(call Call, answer *pb.Answer) *pb.Answer {
+		if call.Area == "east" && call.Task.GetConfirm().GetFromBase() {
+			t.Error("the run waited for east's plan at the old flows")
+		}
+		return answer
+	}
+	if m.version(); !m.run.Base.Held {
+		t.Error("it never tried to hold them")
+	}
+}
+
 // The gap is wide whatever the flows, so the run looks for better ones, and finds none worth the move.
 func TestFlowsThatWereHeldMoveOnlyForASavingThatIsWorthIt(t *testing.T) {
 	base := newTrial(t, 1).version()
