@@ -97,7 +97,8 @@ func (r *Run) warmStart() []byte {
 		warm.ForcedMW = table.Row(len(r.Base.ForcedMW), func(t int) float64 { return min(r.Base.ForcedMW[t], warm.ForcedMW[t]) })
 	}
 	prices := e.Prices
-	if e.Market.some(hasTangent) { // Those suit only that plan.
+	// The same prices prove a narrow gap again. A wide one may be the tangents' fault, and the next run has none.
+	if e.Market.some(hasTangent) && e.SlowGap > r.Settings.Improve.NarrowGap*e.ValueTraded {
 		prices = e.Market.provingPrices(r.Settings.Price.ZoneSpreads[0], func(*area) bool { return false })
 	}
 	for k, tie := range r.Coupling.Ties {

@@ -35,8 +35,13 @@ func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table
 		return m.lawfulPrices()
 	}
 	prices := m.prices()
-	if m.every(func(a *area) bool { return called(a) && len(a.Quotes) > max(a.Ties, mostQuotes)/2 }) {
-		quotes := func(area int) []table.Table { return m.Areas[area].Quotes }
+	if m.every(func(a *area) bool { return byTangent(a) || called(a) && len(a.Quotes) > max(a.Ties, mostQuotes)/2 }) {
+		quotes := func(area int) []table.Table {
+			if a := m.Areas[area]; byTangent(a) { // A quote that never changes lets no price differ from it.
+				return []table.Table{a.BoundMultipliers}
+			}
+			return m.Areas[area].Quotes
+		}
 		prices, spread = m.coupling.FitToQuotes(prices, m.FlowsMW, quotes, quoteNoise*m.TypicalPrice), 0
 	}
 	tolls := m.coupling.Tolls(m.coupling.LimitPrices(prices))

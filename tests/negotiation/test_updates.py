@@ -11,7 +11,6 @@ from bench.rehearsal import Setting, rehearse
 from tests.catalogue.handmade import unit_document
 from tests.differential.trial import central_cost
 from tests.differential.updates import update_trial
-from tests.known_issues import expect, known_issue
 
 CALM_MW = [150, 160, 180, 200, 190, 170, 220, 240, 230, 200, 180, 160]
 
@@ -57,16 +56,6 @@ def test_engines_trade_as_usual_after_a_scarce_day(run):
     assert run(CALM_MW, units, 300, scarce, improve_for_s=0, **engines)[1] < 3e-3
 
 
-@pytest.mark.parametrize("seed", [2004, 2029, 2031, 2036, 2038, 2109, 3004])
+@pytest.mark.parametrize("seed", [2004, 2029, 2031, 2036, 2038, 2109, 3004, 3093])
 def test_an_update_is_as_cheap_as_a_central_solve(seed, tmp_path, negotiator):
     assert list(update_trial(seed, tmp_path, negotiator)) == [("published", "")]
-
-
-@known_issue(
-    "known issue B2822: Beside a slow area, an unchanged update of a version with a narrow gap can"
-    " take three calls to that area in place of one. Its flows stay."
-)
-def test_an_unchanged_update_calls_a_slow_area_once(tmp_path, negotiator):
-    findings = dict(update_trial(3093, tmp_path, negotiator))
-    assert findings.keys() <= {"published", "unsteady"}, findings
-    expect("unsteady" not in findings, findings)
