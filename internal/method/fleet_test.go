@@ -388,6 +388,5 @@ func (f *fleet) do(task *pb.Task, s *fleetState, answer *pb.Answer) {
 			s.periods = f.each(terms, nil, f.relaxed)
 			showRelaxed()
 		}
-		f.prove(s, task.GetKeep().GetMultipliers())
 	}
 }

@@ -59,26 +59,24 @@ func keptCheaply(b *branch) bool {
 	}
 }
 
-// worthHolding reports whether new plans at the base version's flows may yet end the run, by an estimate of
-// their gap that leaves out what whole unit commitments add. After a large update they cannot, and it would
-// take the areas as long to find that out as to negotiate afresh.
+// worthHolding reports whether new plans at the base version's flows may yet end the run. Whole units had put those flows off
+// the relaxation's already, so it goes by what today's data add to their loss. After a large update it would take the areas nearly as long
+// to find that out as to negotiate afresh.
 func worthHolding(b *branch, m *market) bool {
-	r, gap := b.run, 0.0
-	for _, a := range m.chosen(func(a *area) bool { return called(a) && a.Known }) {
-		gap += a.lossAt(r.Coupling.Exports(a.Index, r.Base.FlowsMW))
-	}
-	return !r.Base.Held && gap <= r.Settings.Warm.HoldingShare*r.allowedGap()
+	r := b.run
+	return !r.Base.Held && r.lossOfBaseFlows(m)-r.Base.Loss <= r.Settings.Warm.HoldingShare*r.worthwhileSaving()
 }
 
-// lossAt estimates the area's residual at other exports than those of its latest relaxed answer, by its
-// price and its slope there.
-func (a *area) lossAt(exportsMW table.Table) float64 {
-	movedMW := exportsMW.Minus(a.Latest.ExportsMW)
-	loss := a.Residual + a.BoundMultipliers.Dot(movedMW) - a.Latest.Multipliers.Dot(movedMW)
-	for t, weight := range a.Penalty.Net {
-		loss += weight * math.Pow(movedMW[:a.Ties].Net(t), 2) / 2
-	}
-	return loss
+// lossOfBaseFlows estimates what the areas could save by leaving them, from the price and the slope of each one's latest relaxed answer.
+func (r *Run) lossOfBaseFlows(m *market) float64 {
+	return m.with(m.chosen(func(a *area) bool { return called(a) && a.Known && a.Ties > 0 })).sum(func(a *area) (loss float64) {
+		movedMW := r.Coupling.Exports(a.Index, r.Base.FlowsMW).Minus(a.Latest.ExportsMW)[:a.Ties]
+		offPrices := a.Terms.Multipliers.Minus(a.Latest.Multipliers)[:a.Ties]
+		for t, weight := range a.Penalty.Net {
+			loss += math.Pow(offPrices.Net(t)/float64(a.Ties)+weight*movedMW.Net(t), 2) / (2 * weight)
+		}
+		return loss
+	})
 }
 
 // baseMayStand reports whether the base version is worth a round. Once one of its plans has fallen, it is
@@ -168,11 +166,8 @@ func (k *keeping) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	plan.Latest.ExportsMW = m.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers()).ExportsMW
 	plan.State, plan.Residual, plan.Confirmed = a.State, a.Residual, answer.GetStatus() == pb.Answer_STATUS_SOLVED
 	plan.Stated = a.Stated
-	terms := task.GetKeep().GetTerms()
-	if plan.Confirmed || terms == nil {
-		a.Residual = 0 // It was not that of a relaxed answer.
-	}
-	if terms != nil {
+	a.Residual = 0 // It was not that of a relaxed answer.
+	if terms := task.GetKeep().GetTerms(); terms != nil {
 		m.record(a, &pb.Answer{ExportsMw: answer.GetRelaxedExportsMw(), Multipliers: answer.GetMultipliers()})
 		a.Curve = m.asked(a, terms).toward(a.Latest, m.settings.Price.Step)
 	}

@@ -235,7 +235,7 @@ type Settings struct {
 	Warm struct {
 		WorthwhileSaving float64 `is:"2e-3"` // for which its flows move
 		UnevenGap        float64 `is:"1.5"`  // times their even share of its gap that the remaining periods may hold
-		HoldingShare     float64 `is:"0.7"`  // of the allowed gap, within which an estimate calls for new plans at those flows
+		HoldingShare     float64 `is:"0.5"`  // of that saving, within which an estimate calls for new plans at those flows
 		HoldingRounds    int     `is:"8"`    // before those are given up
 		TrialPremium     float64 `is:"0.2"`  // usual prices by which the flows must be too dear for an area to change its units
 		HoldingPremium   float64 `is:"20"`   // usual prices for which it then meets them

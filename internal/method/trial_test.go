@@ -333,7 +333,7 @@ func (a *trader) keep(task *pb.KeepTask, answer *pb.Answer) {
 	a.prices, answer.Multipliers = task.GetMultipliers(), task.GetMultipliers()
 	if task.GetTerms() != nil {
 		a.trade(task.GetTerms(), a.relaxedMW, answer)
-		answer.RelaxedExportsMw, answer.Residual = a.exportsMW, a.residual()
+		answer.RelaxedExportsMw = a.exportsMW
 	}
 	if a.exportsMW, answer.ExportsMw = task.GetTargetsMw(), task.GetTargetsMw(); a.stands && (a.sameFiles || !task.GetUnchangedOnly()) {
 		answer.Residual = a.residual()
@@ -349,7 +349,7 @@ type memory struct{ cost, bound, plan bool }
 func (a *trader) remember(task *pb.Task, answer *pb.Answer) {
 	now, kind := a.memories[task.FromState], KindOf(task)
 	now.cost = now.cost || !slices.Contains([]string{"bound", "certify", "keep"}, kind)
-	now.bound = now.bound && (kind != "plan" || a.integerOnly) || kind == "bound" || kind == "keep" || answer.Bounded || task.GetConfirm().GetFromBase()
+	now.bound = now.bound && (kind != "plan" || a.integerOnly) || kind == "bound" || kind == "keep" && answer.Status == pb.Answer_STATUS_SOLVED || answer.Bounded || task.GetConfirm().GetFromBase()
 	now.plan = slices.Contains([]string{"confirm", "keep", "plan"}, kind) && answer.Status == pb.Answer_STATUS_SOLVED
 	if slices.Contains([]string{"bound", "fix", "confirm"}, kind) && !(now.cost && now.bound) {
 		answer.Residual = math.Inf(1)

@@ -80,6 +80,8 @@ type inheritance struct {
 	Unchanged bool
 	// FlowsMW are the base's flows, or nil if they break today's limits or have loops that can now go.
 	FlowsMW table.Table
+	// Loss is the estimate of what they lose by the inherited supply curves.
+	Loss float64
 	// Tried says that its plans have been checked, and Fell that one no longer stands. Held says that the areas have since tried new plans
 	// for those flows, and Repaired that they have gone back to them after an attempt.
 	Tried, Fell, Held, Repaired bool
@@ -211,7 +213,9 @@ func (r *Run) inherit(problem Problem, m *market) {
 			return table.Clamp(penalties[i].Net[t], low, high), min(penalties[i].Split[t], high*float64(max(len(a.Ends)-a.Ties, 1)))
 		})
 	}
-	m.clear()
+	if m.clear(); r.Base.FlowsMW != nil {
+		r.Base.Loss = r.lossOfBaseFlows(m)
+	}
 	r.inheritRises(warm, max(m.largestPrice(), m.TypicalPrice))
 }
 

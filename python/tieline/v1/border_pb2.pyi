@@ -1106,8 +1106,8 @@ Global___AlternativeTask: _TypeAlias = AlternativeTask  # noqa: Y015
 
 @_typing.final
 class KeepTask(_message.Message):
-    """KeepTask has the area's validator check its plan of the base version against today's files. The
-    answer has that plan's residual. Unless the state has a bound, the area proves one as for a BoundTask.
+    """KeepTask has the area's validator check its plan of the base version against today's files. If it
+    stands, the answer has its residual, and the area proves a bound as for a BoundTask unless the state has one.
     A ConfirmTask that continues from this answer starts from that plan's unit commitment.
     """
 
@@ -1130,8 +1130,7 @@ class KeepTask(_message.Message):
     @_builtins.property
     def terms(self) -> Global___Terms:
         """If given, the area also answers these as it would a PriceTask, in relaxed_exports_mw and multipliers.
-        It may then also reject a valid plan that has become needlessly dear. Where its plan no longer
-        stands, the residual is that answer's.
+        It may then also reject a valid plan that has become needlessly dear.
         """
 
     def __init__(

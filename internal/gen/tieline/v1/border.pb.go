@@ -2746,8 +2746,8 @@ func (x *AlternativeTask) GetBoundMultipliers() []float64 {
 	return nil
 }
 
-// KeepTask has the area's validator check its plan of the base version against today's files. The
-// answer has that plan's residual. Unless the state has a bound, the area proves one as for a BoundTask.
+// KeepTask has the area's validator check its plan of the base version against today's files. If it
+// stands, the answer has its residual, and the area proves a bound as for a BoundTask unless the state has one.
 // A ConfirmTask that continues from this answer starts from that plan's unit commitment.
 type KeepTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2755,8 +2755,7 @@ type KeepTask struct {
 	TargetsMw   []float64 `protobuf:"fixed64,1,rep,packed,name=targets_mw,json=targetsMw,proto3" json:"targets_mw,omitempty"`
 	Multipliers []float64 `protobuf:"fixed64,2,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
 	// If given, the area also answers these as it would a PriceTask, in relaxed_exports_mw and multipliers.
-	// It may then also reject a valid plan that has become needlessly dear. Where its plan no longer
-	// stands, the residual is that answer's.
+	// It may then also reject a valid plan that has become needlessly dear.
 	Terms *Terms `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
 	// The plan stands only on the files for which it was negotiated. The coordinator asks so if the base version's
 	// gap was wide enough to hide a change.

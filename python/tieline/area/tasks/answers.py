@@ -200,7 +200,7 @@ class Tasks:
 
     def _confirm(self, task: Task, state: State) -> FinishJobRequest:
         if task.confirm.from_base:
-            state = self._from_base(task, task.confirm.bound_multipliers, state)
+            state = self._with_base_units(self.bounded(task, task.confirm.bound_multipliers, state))
         terms = self._terms.exact(task)
         if task.confirm.keep_units:
             on = self._after_free_switches(task, state, terms)
@@ -311,18 +311,17 @@ class Tasks:
             terms = self._terms.quadratic(task, task.keep.terms)
             relaxed = self._engine.solve(terms, _nothing_fixed(state))
             state = _after(state, relaxed)
-        state = self._from_base(task, task.keep.multipliers, state)
+        state = self._with_base_units(state)
         standing = plan_to_keep(self._inputs, task.keep, self._terms.table(task.keep.targets_mw))
         if relaxed and standing and self._is_outdated(task, state, *standing):
             standing = None
-        if standing:
+        if standing:  # Otherwise the bound waits for a new plan, since the prices may yet move.
+            state = self.bounded(task, task.keep.multipliers, state)
             state = self._appraised(task, replace(state, planned_mw=standing[1]))
         reply = kept(self._inputs, standing, self._base_plan_json, task.keep, state)
         if relaxed:
             reply.answer.relaxed_exports_mw[:] = _flat(relaxed.exports_mw)
             reply.answer.multipliers[:] = _flat(relaxed.multipliers)
-            if not reply.plan_json:
-                reply.answer.residual = round_up(state.residual())
         return reply
 
     def _is_outdated(self, task: Task, state: State, cost: float, exports_mw: Floats) -> bool:
@@ -340,10 +339,14 @@ class Tasks:
         is_pinned = bool(np.abs(best.exports_mw - exports_mw).max(initial=0) <= NOISE_MW)
         return is_pinned and cost - best.cost > DEFAULT_SETTINGS.outdated_share * abs(cost)
 
-    def _from_base(self, task: Task, bound_multipliers: Sequence[float], state: State) -> State:
-        """Take up the base version's unit commitment, and prove a bound unless there is one."""
-        if state.bound == -np.inf:
-            state = self._with_bound(task, self._terms.table(bound_multipliers), state)
+    def bounded(self, task: Task, multipliers: Sequence[float], state: State) -> State:
+        """Prove a bound, unless there is one."""
+        if state.bound > -np.inf:
+            return state
+        self._terms = self._engine.terms.for_task(task, state.bound_multipliers)
+        return self._with_bound(task, self._terms.table(multipliers), state)
+
+    def _with_base_units(self, state: State) -> State:
         on = self._engine.base_commitment()
         return state if on is None else replace(state, on=on)
 

@@ -114,6 +114,10 @@ class TwinnedTasks:
 
     def _by_engine(self, task: Task, memory: Memory) -> FinishJobRequest:
         job, twin = Job(task=task, state=memory.engine), State.from_bytes(memory.twin)
+        if task.confirm.from_base:
+            with self._corrected(memory):
+                twin = self._twins_tasks.bounded(task, task.confirm.bound_multipliers, twin)
+            memory = memory._replace(twin=twin.to_bytes())
         if task.HasField("expected_residual") and not task.confirm.afresh:
             twin = self._with_plan(task, twin)
         reply = self._engine.beside_twin(job, twin)
