@@ -129,6 +129,9 @@ func atTargets(a *area) bool {
 // closeEnough reports whether a tolerable mismatch is not worth more rounds.
 func closeEnough(b *branch) bool {
 	m, s := b.Market, b.run.Settings.Confirm
+	if b.firmsToPlans() && m.mismatchMW() <= closedMW { // Firming takes as much. Each round here takes seconds, and gains only kW.
+		return true
+	}
 	return m.mismatchMW() <= exactMW || b.StageRounds >= s.StrictRounds ||
 		b.StageRounds >= s.ExactRounds && m.totalMismatchMW() <= toleratedMW
 }
