@@ -10,9 +10,11 @@ import (
 )
 
 // descending takes the place of fixing and settling in large networks. There one start behind a full line changes the prices at
-// once, so rounding at given prices is slow and dear. Instead every unit that the relaxation uses is switched on, and in each step all
-// areas make the changes that gain more than a falling threshold, with their effect on the prices. A few rounds of ADMM follow each
-// step, and firming follows the last. journal/search-by-periods.md has the measurements.
+// once, so rounding at given prices is slow and dear. Instead each area switches on every unit that its relaxation uses, and makes the
+// changes that gain, with their effect on the prices. It does all that in the first step, while the prices are still right and its
+// errors are its own. Areas that all answered the same error in the prices would flap together, so the later steps only mend, with
+// caution. A few rounds of ADMM follow each step, and firming follows the last.
+// journal/search-by-periods.md and journal/rounding-at-the-equilibrium.md have the measurements.
 type descending struct {
 	// Steps has those that are left, the present one first. Rounds counts the rounds since it began.
 	Steps  []descentStep
@@ -27,37 +29,25 @@ type descending struct {
 type descentStep struct {
 	LeastGain, Caution, Lean, KeptShare float64
 	Kicks                               int
-	Release, PriceRamps                 bool
+	Release                             bool
 }
 
-// descentSettings has the tuned numbers. A gain is a share of an area's cost.
+// descentSettings has the tuned numbers.
 type descentSettings struct {
-	RoundsAStep int     `is:"8"`    // which are two marks
-	SplitShare  float64 `is:"0.3"`  // of pricing's weights on each tie, since no ridges soften them here
-	Step        float64 `is:"0.7"`  // of a curve toward its answer
-	Softest     float64 `is:"0.1"`  // of a row's firmness
-	Firmest     float64 `is:"1000"` // likewise
-	Steepest    float64 `is:"30"`   // typical prices a MW, for a move that the loop law does not allow
-	Steps       int     `is:"16"`   // from the first gain to the last. With all at once, every area would count on the others' units
-	FirstGain   float64 `is:"1e-2"`
-	LastGain    float64 `is:"3e-5"`
-	Lean        float64 `is:"2"`   // at first, while the prices are far from right
-	Caution     float64 `is:"1.5"` // since the other areas change their units too
-	LastCaution float64 `is:"4"`   // since no step follows to make up for a change
-	AgainSteps  int     `is:"9"`   // of a descent that departs from the best agreement
-	AgainGain   float64 `is:"2e-3"`
-	Kicks       int     `is:"24"` // of each area, in a step of the attempts between those
-	KickGain    float64 `is:"3e-6"`
-	VainRounds  float64 `is:"500"` // that end the search, however wide the gap. It is mostly the bound's
-
-	// These are for a quick descent.
-	MostTies      int     `is:"80"`    // with more, it descends quickly
-	OwnShare      float64 `is:"0.015"` // of an area's weights, which it adds to its response
-	QuickGain     float64 `is:"1e-5"`
-	QuickLean     float64 `is:"0.1"`
-	QuickSoftest  float64 `is:"0.3"` // since full lines' prices have few rounds in which to rise
-	MendingSteps  int     `is:"7"`   // after the first
-	StepsForRamps int     `is:"3"`   // the last of those, which take an exact dispatch
+	MostTies       int     `is:"80"`    // with more, it descends quickly
+	OwnShare       float64 `is:"0.015"` // of an area's weights, which a quick descent adds to its response
+	RoundsAStep    int     `is:"8"`     // which are two marks. A quick descent takes one
+	Step           float64 `is:"0.7"`   // of a curve toward its answer
+	Softest        float64 `is:"0.3"`   // of a row's firmness
+	Firmest        float64 `is:"1000"`  // likewise
+	Steepest       float64 `is:"30"`    // typical prices a MW, for a move that the loop law does not allow
+	LeastGain      float64 `is:"1e-5"`  // of an area's cost
+	Lean           float64 `is:"0.1"`   // since the relaxation knows of ramps and neighbours that a search does not see
+	Kicks          int     `is:"48"`    // of each area, in the first step
+	Caution        float64 `is:"1.5"`   // there, since the other areas change their units too
+	MendingSteps   int     `is:"7"`     // that follow, while the prices of full lines rise
+	MendingCaution float64 `is:"4"`
+	VainRounds     float64 `is:"500"` // that end the search, however wide the gap. It is mostly the bound's
 }
 
 // The weights adapt at every mark.
@@ -80,81 +70,48 @@ func (b *branch) descends() bool { return b.run.descends() }
 // descendsQuickly is for a grid whose rounds are dear, and whose responses take the coordinator seconds.
 func (r *Run) descendsQuickly() bool { return len(r.Coupling.RealTies()) > r.Settings.Descent.MostTies }
 
-// descentSettings gives such a grid fewer and stiffer rounds.
-func (r *Run) descentSettings() descentSettings {
-	s := r.Settings.Descent
+func (r *Run) roundsAStep() int {
 	if r.descendsQuickly() {
-		s.RoundsAStep, s.SplitShare, s.Softest, s.LastGain = roundsAMark, 1, s.QuickSoftest, s.QuickGain
+		return roundsAMark
 	}
-	return s
+	return r.Settings.Descent.RoundsAStep
 }
 
 // startDescent chooses the kind of attempt. A dive takes several times as long, but is sometimes cheaper. So one spare
 // worker dives, and the main branch does after a descent that has found no agreement.
 func startDescent(b *branch) stage {
-	r, s, number := b.run, b.run.descentSettings(), b.Attempt.Number
+	r, s, number := b.run, b.run.Settings.Descent, b.Attempt.Number
 	r.Attempts, b.Attempt.SettledAgain = r.Attempts+1, true
 	if b.Number == 1 || r.Best == nil && number%2 == 1 {
 		return startDiving(b)
 	}
+	first := descentStep{LeastGain: s.LeastGain, Caution: s.Caution, Kicks: s.Kicks}
 	if !b.departs() || r.Best.Held {
-		b.Market.takeDescentsWeights(r)
-		return r.descentFromRelaxation(0, s.FirstGain, s.Steps)
+		b.Market.takePricingsWeights(r.Equilibrium.Market)
+		first.Release, first.Lean = true, s.Lean
+	} else if b.Market = b.Market.with(r.Best.Areas); number%2 == 0 {
+		first.Release, first.Lean = true, s.Lean
+		first.KeptShare = 0.3 + 0.4*rand.New(rand.NewPCG(uint64(number), 0)).Float64()
 	}
-	if b.Market = b.Market.with(r.Best.Areas); number%2 == 1 {
-		first := descentStep{LeastGain: s.KickGain, Caution: s.Caution, Kicks: s.Kicks, PriceRamps: true}
-		return s.descent(first, descentStep{LeastGain: s.KickGain, Caution: 2 * s.Caution, Kicks: s.Kicks})
-	}
-	keptShare := 0.3 + 0.4*rand.New(rand.NewPCG(uint64(number), 0)).Float64()
-	return r.descentFromRelaxation(keptShare, s.AgainGain, s.AgainSteps)
-}
-
-// descentFromRelaxation lets the gains fall over so many steps. But many areas would all answer the same errors in the prices, and their
-// units would flap together. So in a quick descent each area decides at once, while the prices are still right and its errors are its
-// own. The later steps only mend, with caution. journal/rounding-at-the-equilibrium.md has the measurements.
-func (r *Run) descentFromRelaxation(keptShare, firstGain float64, count int) stage {
-	s := r.descentSettings()
-	if !r.descendsQuickly() {
-		return s.descent(descentStep{Release: true, KeptShare: keptShare}, s.falling(firstGain, count)...)
-	}
-	steps := []descentStep{{Release: true, KeptShare: keptShare, LeastGain: s.LastGain, Caution: s.Caution, Lean: s.QuickLean, Kicks: s.Kicks}}
-	for left := s.MendingSteps; left > 0; left-- {
-		steps = append(steps, descentStep{LeastGain: s.LastGain, Caution: s.LastCaution, Lean: s.QuickLean, PriceRamps: left <= s.StepsForRamps})
-	}
-	return &descending{Steps: steps}
+	return s.descent(first)
 }
 
 // descendFromDive keeps the units that the dive has fixed.
 func descendFromDive(b *branch) stage {
-	s := b.run.descentSettings()
-	b.Market.takeDescentsWeights(b.run)
-	return s.descent(descentStep{PriceRamps: true}, descentStep{LeastGain: 10 * s.LastGain, Caution: s.Caution})
+	b.Market.takePricingsWeights(b.run.Equilibrium.Market)
+	return b.run.Settings.Descent.descent(descentStep{})
 }
 
-func (m *market) takeDescentsWeights(r *Run) {
+func (m *market) takePricingsWeights(priced *market) {
 	for i, a := range m.Areas {
-		was := *r.Equilibrium.Market.Areas[i]
-		a.Firmness = was.Firmness
-		m.setPenalty(a, func(t int) (net, split float64) {
-			return was.Penalty.Net[t], was.Penalty.Split[t] * r.descentSettings().SplitShare
-		})
+		a.Penalty, a.Firmness = priced.Areas[i].Penalty, priced.Areas[i].Firmness
 	}
 }
 
-// falling returns steps whose gains fall. Their lean fades until the last three.
-func (s descentSettings) falling(firstGain float64, count int) []descentStep {
-	steps := make([]descentStep, count)
-	for i := range steps {
-		gain := firstGain * math.Pow(s.LastGain/firstGain, float64(i)/float64(count-1))
-		steps[i] = descentStep{LeastGain: gain, Caution: s.Caution, Lean: max(s.Lean*(1-float64(i)/float64(count-3)), 0)}
-	}
-	return steps
-}
-
-// descent adds the steps that allow for the ramps.
-func (s descentSettings) descent(first descentStep, steps ...descentStep) stage {
-	last := descentStep{LeastGain: s.LastGain, Caution: s.LastCaution, PriceRamps: true}
-	return &descending{Steps: slices.Concat([]descentStep{first}, steps, []descentStep{{PriceRamps: true}, last})}
+// descent adds the steps that mend.
+func (s descentSettings) descent(first descentStep) stage {
+	mending := descentStep{LeastGain: s.LeastGain, Caution: s.MendingCaution}
+	return &descending{Steps: append([]descentStep{first}, slices.Repeat([]descentStep{mending}, s.MendingSteps)...)}
 }
 
 func (d *descending) step(b *branch) event {
@@ -167,9 +124,9 @@ func (d *descending) step(b *branch) event {
 		d.Marked = table.Each(m.Areas, func(a *area) point { return a.Latest })
 	case d.Rounds%roundsAMark == 0 && d.Rounds > 0:
 		for i, a := range m.Areas {
-			b.run.descentSettings().firmBySecants(a, d.Marked[i])
+			m.firmBySecants(a, d.Marked[i])
 		}
-		if d.Rounds >= b.run.descentSettings().RoundsAStep {
+		if d.Rounds >= b.run.roundsAStep() {
 			d.Steps, d.Rounds = d.Steps[1:], 0
 		}
 	}
@@ -205,9 +162,9 @@ func (a *area) noteDigits(task *pb.Task, answer *pb.Answer) {
 }
 
 // firmBySecants moves each row's weight toward the ratio of its price's move to its flow's.
-func (s descentSettings) firmBySecants(a *area, earlier point) {
+func (m *market) firmBySecants(a *area, earlier point) {
 	const noiseMW, mostFactor = 0.3, 9
-	weights := a.weights()
+	s, weights := m.settings.Descent, a.weights()
 	a.Firmness = weights.Map(func(i, t int) float64 {
 		byPriceMW := math.Abs(a.Latest.Multipliers[i][t]-earlier.Multipliers[i][t]) / weights[i][t]
 		ratio := (byPriceMW + noiseMW) / (math.Abs(a.Latest.ExportsMW[i][t]-earlier.ExportsMW[i][t]) + noiseMW)
@@ -228,7 +185,7 @@ func (d *descending) ask(b *branch) {
 }
 
 func (s descentStep) task(b *branch, a *area, response []float32) *pb.Task {
-	descent := &pb.Descent{LeastGain: s.LeastGain, Caution: s.Caution, Response: response, Lean: s.Lean, KeptShare: s.KeptShare, Kicks: uint32(s.Kicks), PriceRamps: s.PriceRamps}
+	descent := &pb.Descent{LeastGain: s.LeastGain, Caution: s.Caution, Response: response, Lean: s.Lean, KeptShare: s.KeptShare, Kicks: uint32(s.Kicks)}
 	seed := uint32(b.Attempt.Number<<10 + b.StageRounds)
 	return &pb.Task{Kind: &pb.Task_Fix{Fix: &pb.FixTask{Terms: a.terms(), Release: s.Release, Seed: seed, Descent: descent}}}
 }
@@ -241,9 +198,7 @@ func (b *branch) responses() [][]float32 {
 		return b.Market.responses(r.KeepsEquivalent)
 	}
 	if r.Equilibrium.responses == nil {
-		m := r.Equilibrium.Market.copy()
-		m.takeDescentsWeights(r)
-		r.Equilibrium.responses = m.responses(r.KeepsEquivalent)
+		r.Equilibrium.responses = r.Equilibrium.Market.responses(r.KeepsEquivalent)
 	}
 	return table.Each(b.Market.Areas, func(a *area) []float32 {
 		return a.withOwnWeights(r.Equilibrium.responses[a.Index], r.Settings.Descent.OwnShare)
@@ -291,6 +246,7 @@ func (d *descending) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer)
 	}
 	asked := b.Market.asked(a, task.GetFix().GetTerms())
 	b.Market.record(a, answer)
+	a.Latest.Multipliers = b.tempered(a)
 	a.Curve = asked.toward(a.Latest, b.run.Settings.Descent.Step)
 }
 

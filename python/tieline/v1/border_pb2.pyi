@@ -815,7 +815,6 @@ class Descent(_message.Message):
     LEAN_FIELD_NUMBER: _builtins.int
     KEPT_SHARE_FIELD_NUMBER: _builtins.int
     KICKS_FIELD_NUMBER: _builtins.int
-    PRICE_RAMPS_FIELD_NUMBER: _builtins.int
     least_gain: _builtins.float
     """The least gain, as a share of the area's cost. With 0 no unit changes."""
     caution: _builtins.float
@@ -826,10 +825,6 @@ class Descent(_message.Message):
     """With `release`: the latest commitment's share in the guide. Unless that is 0, its units stay on too."""
     kicks: _builtins.int
     """So many times the area forces a unit to change, lets the others answer, and keeps the outcome if it gains."""
-    price_ramps: _builtins.bool
-    """An answer may break the ramps between running periods. With this, the area first makes an exact dispatch. Wherever a ramp
-    binds in that, a unit's cost then rises beyond its output, and its reserve is limited by its ramp from there.
-    """
     @_builtins.property
     def response(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """If given, those weights are a full matrix between the rows of a table: its lower triangle, row by row, for one period after another.
@@ -845,11 +840,10 @@ class Descent(_message.Message):
         lean: _builtins.float = ...,
         kept_share: _builtins.float = ...,
         kicks: _builtins.int = ...,
-        price_ramps: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["caution", b"caution", "kept_share", b"kept_share", "kicks", b"kicks", "lean", b"lean", "least_gain", b"least_gain", "price_ramps", b"price_ramps", "response", b"response"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["caution", b"caution", "kept_share", b"kept_share", "kicks", b"kicks", "lean", b"lean", "least_gain", b"least_gain", "response", b"response"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

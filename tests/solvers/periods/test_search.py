@@ -55,6 +55,23 @@ def value(terms, ties, solution):
     return solution.cost + np.vdot(terms.multipliers, solution.exports_mw) + squares / 2
 
 
+def plain_charges(terms, ties):
+    """One square for each row and one for the net export, as in the plain model."""
+    rows, periods = terms.targets_mw.shape
+    directions = np.vstack([np.eye(rows), np.arange(rows) < ties])
+    return Charges(
+        np.broadcast_to(directions, (periods, rows + 1, rows)),
+        np.vstack([terms.tie_weights, terms.net_weights]),
+        np.vstack([terms.multipliers, np.zeros(periods)]),
+        STEPS_MW,
+    )
+
+
+def exports_mw(dispatch):
+    grid = dispatch.grid
+    return np.einsum("trc,ct->rt", grid.border, dispatch.values_mw()) + grid.border_mw
+
+
 def commitment(area, terms):
     free = np.full((len(area.units), area.periods), FREE, np.int8)
     on = PlainRelaxation(area).commit(terms, free, 60, gap=1).on
@@ -70,17 +87,14 @@ def test_without_ramps_it_is_the_exact_dispatch():
         for _ in range(2):  # The second starts from the bases of the first.
             on = commitment(area, terms := quadratic_terms(rng, area))
             exact = PlainRelaxation(area).solve(terms, on.astype(np.int8))
-            dispatch.solve(terms, Charges.plain(terms, ties, STEPS_MW), on)
-            found = dispatch.solution()
-            assert (found.shortfall_mw.max() > 0.01) == (exact.shortfall_mw.max() > 0.01), seed
+            dispatch.solve(terms, plain_charges(terms, ties), on)
             if exact.shortfall_mw.max() < 1e-6:
                 compared += 1
-                pinned = replace(terms, targets_mw=found.exports_mw, pin_price=1e3)
+                pinned = replace(terms, targets_mw=exports_mw(dispatch), pin_price=1e3)
                 there = PlainRelaxation(area).solve(pinned, on.astype(np.int8))
-                assert value(terms, ties, found) == pytest.approx(
-                    value(terms, ties, there), abs=0.5
-                )
-                assert value(terms, ties, found) <= value(terms, ties, exact) + 0.5, seed
+                assert there.exports_mw == pytest.approx(pinned.targets_mw, abs=0.01), seed
+                assert there.shortfall_mw.max() < 0.01, seed
+                assert value(terms, ties, there) <= value(terms, ties, exact) + 0.5, seed
     assert compared > 20
 
 
@@ -94,9 +108,13 @@ def test_a_descent_is_lawful_and_priced_ramps_are_passed_by_less():
         on = descender.answer(solver, terms, on, task).on > 0.5
         exact = solver.solve(terms, on.astype(np.int8))  # It raises an error unless that is lawful.
         for priced in False, True:
-            task = FixTask(descent=Descent(price_ramps=priced))
-            found = descender.answer(dispatcher_for(area), terms, on, task)
-            off_mw[int(priced)] += np.abs(found.output_mw - exact.output_mw).sum()
+            dispatch = Dispatch(Grid(area, 30))
+            if priced:
+                dispatch.grid.units.price_ramps(
+                    dispatcher_for(area).solve(terms, on.astype(np.int8))
+                )
+            dispatch.solve(terms, plain_charges(terms, len(area.ties)), on)
+            off_mw[int(priced)] += np.abs(dispatch.values_mw()[: len(on)] - exact.output_mw).sum()
     assert off_mw[1] < off_mw[0] / 2
 
 
@@ -121,10 +139,11 @@ def test_it_starts_the_small_unit_behind_a_full_line():
     lines, demand_mw = (Line(0, 1, 0.1, 100 * ones),), np.array([110.0, 110, 90])
     area = AreaProblem(3, demand_mw, 0 * ones, np.array([0.0, 1]), lines, units, (), ())
     terms, dispatch = prices_only(np.zeros((0, 3)), 1e4), Dispatch(Grid(area, 30))
-    dispatch.solve(terms, Charges.plain(terms, 0, STEPS_MW), np.outer([1, 1, 0, 0], ones) > 0)
+    dispatch.solve(terms, plain_charges(terms, 0), np.outer([1, 1, 0, 0], ones) > 0)
     Search(dispatch).improve(1.0, 0, np.random.default_rng(0))
     assert dispatch.on.astype(int).tolist() == [[1, 1, 1], [0, 0, 0], [0, 0, 0], [1, 1, 0]]
-    assert dispatch.solution().cost == pytest.approx(290 * 10 + 2 * (900 + 300) + 2 * 50, abs=0.1)
+    cost = dispatch.total() + terms.shortfall_price * demand_mw.sum()
+    assert cost == pytest.approx(290 * 10 + 2 * (900 + 300) + 2 * 50, abs=0.1)
 
 
 @pytest.mark.parametrize("first_step", [Descent(), Descent(least_gain=1e-5, caution=1)])
@@ -165,7 +184,7 @@ def test_a_lone_unit_gets_the_best_of_all_its_schedules(seed):
     ]
     area = replace(area, units=(area.units[0], *held[1:]))
     dispatch = Dispatch(Grid(area, 30))
-    dispatch.solve(terms, Charges.plain(terms, len(area.ties), STEPS_MW), on)
+    dispatch.solve(terms, plain_charges(terms, len(area.ties)), on)
     Search(dispatch).improve(0.01, 0, rng)
     found, units, totals = dispatch.total(), dispatch.grid.units, []
     for row in map(np.array, product([False, True], repeat=7)):

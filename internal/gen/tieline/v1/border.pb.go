@@ -2210,10 +2210,7 @@ type Descent struct {
 	// With `release`: the latest commitment's share in the guide. Unless that is 0, its units stay on too.
 	KeptShare float64 `protobuf:"fixed64,5,opt,name=kept_share,json=keptShare,proto3" json:"kept_share,omitempty"`
 	// So many times the area forces a unit to change, lets the others answer, and keeps the outcome if it gains.
-	Kicks uint32 `protobuf:"varint,6,opt,name=kicks,proto3" json:"kicks,omitempty"`
-	// An answer may break the ramps between running periods. With this, the area first makes an exact dispatch. Wherever a ramp
-	// binds in that, a unit's cost then rises beyond its output, and its reserve is limited by its ramp from there.
-	PriceRamps    bool `protobuf:"varint,7,opt,name=price_ramps,json=priceRamps,proto3" json:"price_ramps,omitempty"`
+	Kicks         uint32 `protobuf:"varint,6,opt,name=kicks,proto3" json:"kicks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2288,13 +2285,6 @@ func (x *Descent) GetKicks() uint32 {
 		return x.Kicks
 	}
 	return 0
-}
-
-func (x *Descent) GetPriceRamps() bool {
-	if x != nil {
-		return x.PriceRamps
-	}
-	return false
 }
 
 // OfferTask asks for the area's offer: its net export at each of several prices, in Answer.offered_mw. The area
@@ -6719,7 +6709,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bRounding\x12\x18\n" +
 	"\x14ROUNDING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROUNDING_DOWN\x10\x01\x12\x0f\n" +
-	"\vROUNDING_UP\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xc8\x01\n" +
+	"\vROUNDING_UP\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xad\x01\n" +
 	"\aDescent\x12\x1d\n" +
 	"\n" +
 	"least_gain\x18\x01 \x01(\x01R\tleastGain\x12\x18\n" +
@@ -6728,9 +6718,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04lean\x18\x04 \x01(\x01R\x04lean\x12\x1d\n" +
 	"\n" +
 	"kept_share\x18\x05 \x01(\x01R\tkeptShare\x12\x14\n" +
-	"\x05kicks\x18\x06 \x01(\rR\x05kicks\x12\x1f\n" +
-	"\vprice_ramps\x18\a \x01(\bR\n" +
-	"priceRamps\"\x91\x01\n" +
+	"\x05kicks\x18\x06 \x01(\rR\x05kicksJ\x04\b\a\x10\b\"\x91\x01\n" +
 	"\tOfferTask\x12 \n" +
 	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliers\x12\x16\n" +
 	"\x06shifts\x18\x02 \x03(\x01R\x06shifts\x12!\n" +

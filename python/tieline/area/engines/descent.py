@@ -6,6 +6,7 @@ worse. See journal/search-by-periods.md.
 
 import logging
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 from numpy.random import Generator
@@ -18,15 +19,15 @@ from tieline.solvers.money import typical_price
 from tieline.solvers.periods.dispatch import Charges, Dispatch, steps_mw
 from tieline.solvers.periods.grid import Grid, fits
 from tieline.solvers.periods.search import Search
-from tieline.solvers.problem import AreaProblem
+from tieline.solvers.problem import NOISE_MW, AreaProblem
 from tieline.solvers.program import SolverError
 from tieline.solvers.relaxation import FREE, Solution, Solver, Terms
 from tieline.v1.border_pb2 import Answer, Descent, FixTask
 
 log = logging.getLogger(__name__)
 
-# The rounds cannot close finer than a few first steps. A trial moves flows by whole units.
-_ROUND_STEPS_MW, _TRIAL_STEPS_MW = steps_mw(0.01, 2.2), steps_mw(4, 4)
+_TRIAL_STEPS_MW = steps_mw(4, 4)  # A trial moves flows by whole units.
+_MOST_SEARCHES = 3
 _LEAST_USED = 0.05  # of a unit in the relaxation, for which it is switched on
 _MOST_UNIT_PERIODS = 60_000
 # A search from the relaxation takes the largest gains first, and its lean fades meanwhile.
@@ -41,11 +42,15 @@ def descends(problem: AreaProblem, settings: SearchSettings) -> Answer.Descends.
     return Answer.DESCENDS_IF_ASKED
 
 
-def _falling(asked: Descent) -> list[Descent]:
-    """The steps that lead down to this one."""
-    gains = np.geomspace(_FIRST_GAIN, asked.least_gain, _FALLS, endpoint=False)
-    leans = np.linspace(_FIRST_LEAN, 0, _FALLS).clip(min=asked.lean)
-    return [Descent(least_gain=gain, lean=lean) for gain, lean in zip(gains, leans, strict=True)]
+class _Step(NamedTuple):
+    least_gain: float  # in money
+    lean: float
+    kicks: int = 0
+
+
+def _falling(first_gain: float, last: _Step) -> list[_Step]:
+    gains = np.geomspace(first_gain, last.least_gain, _FALLS, endpoint=False)
+    return [*map(_Step, gains, np.linspace(_FIRST_LEAN, 0, _FALLS).clip(min=last.lean)), last]
 
 
 class Descender:
@@ -60,30 +65,38 @@ class Descender:
         self._start_afresh()
 
     def answer(self, solver: Solver, terms: Terms, on: Bools, task: FixTask) -> Solution:
-        units, asked, random = self._units, task.descent, np.random.default_rng(task.seed)
+        """A search sees the ramps only as the last exact solution shows them. So it may leave the
+        area short, which the next exact solution then shows."""
+        asked, random = task.descent, np.random.default_rng(task.seed)
         if task.release:
-            relaxed = solver.solve(terms, np.full(on.shape, FREE, np.int8))
-            on = self._switched_on(relaxed, on, asked.kept_share, random)
-        if asked.price_ramps:
-            units.price_ramps(solver.solve(terms, on.astype(np.int8)))
-        try:
-            charges = Charges.plain(terms, len(self._grid.ties), _ROUND_STEPS_MW)
-            if asked.least_gain and task.release:
-                on = self._searched(terms, on, asked, random, _falling(asked))
-            elif asked.least_gain:
-                # From its targets, it would change units to close what the next rounds will.
-                self._rounds.solve(terms, charges, on)
-                here = replace(terms, targets_mw=self._rounds.solution().exports_mw)
-                on = self._searched(here, on, asked, random, [])
-            self._rounds.solve(terms, charges, on)
-            return self._rounds.solution()
-        except (SolverError, np.linalg.LinAlgError):
-            log.exception("the dispatch by periods failed, and the exact one takes this call")
-            self._start_afresh()
+            found = solver.solve(terms, np.full(on.shape, FREE, np.int8))
+            on = self._switched_on(found, on, asked.kept_share, random)
+        if not asked.least_gain:
             return solver.solve(terms, on.astype(np.int8))
+        here = terms
+        if not task.release:
+            found = solver.solve(terms, on.astype(np.int8))
+            # From its targets, it would change units to close what the next rounds will.
+            here = replace(terms, targets_mw=found.exports_mw)
+        cost, charges = (
+            max(abs(found.cost), terms.price_without_costs()),
+            self._charges(terms, asked),
+        )
+        last = _Step(asked.least_gain * cost, asked.lean, asked.kicks)
+        steps = _falling(_FIRST_GAIN * cost, last) if task.release else [last]
+        for _ in range(_MOST_SEARCHES):
+            self._units.price_ramps(found)
+            on = self._searched(here, charges, on, steps, random)
+            if np.array_equal(on, found.on):
+                break
+            found = solver.solve(terms, on.astype(np.int8))
+            if found.shortfall_mw.max() <= NOISE_MW:
+                break
+            steps = [last._replace(kicks=0)]
+        return found
 
     def _start_afresh(self) -> None:
-        self._rounds, self._trials = Dispatch(self._grid), Dispatch(self._grid)
+        self._trials = Dispatch(self._grid)
         self._search = Search(self._trials)
 
     def _switched_on(self, relaxed: Solution, on: Bools, kept: float, random: Generator) -> Bools:
@@ -93,37 +106,39 @@ class Descender:
             wanted = on | (relaxed.on > random.uniform(_LEAST_USED, 0.5, (len(on), 1)))
             noise = random.normal(0, 0.1, (len(on), 1))
             self._guide = (relaxed.on + kept * (on - relaxed.on) + noise).clip(0, 1)
-        self._units.forget_ramps()
-        self._units.price_ramps(relaxed)
         return self._lawful(wanted)
 
-    def _searched(
-        self, terms: Terms, on: Bools, asked: Descent, random: Generator, before: list[Descent]
-    ) -> Bools:
-        units, trials, (rows, periods) = self._units, self._trials, terms.targets_mw.shape
-        matrices, ties = np.zeros((periods, rows, rows)), len(self._grid.ties)
+    def _charges(self, terms: Terms, asked: Descent) -> Charges:
+        (rows, periods), ties = terms.targets_mw.shape, len(self._grid.ties)
+        matrices = np.zeros((periods, rows, rows))
         if asked.response:
             matrices[:, *np.tril_indices(rows)] = np.reshape(asked.response, (periods, -1))
         else:
             matrices[:, :ties, :ties] = terms.net_weights[:, None, None]
             matrices[:, np.arange(rows), np.arange(rows)] += terms.tie_weights.T
-        first, *later = *before, asked
-        units.lean_toward(self._guide, first.lean)
-        trials.solve(terms, Charges.full(terms, asked.caution * matrices, _TRIAL_STEPS_MW), on)
-        if not self._has_outlets:
-            self._grid.watch_outlets(trials.values_mw())
-            trials.commit(on)
-            self._has_outlets = True
-        self._improve(terms, first, random)
-        for step in later:
-            units.lean_toward(self._guide, step.lean)
-            trials.commit(trials.on)
-            self._improve(terms, step, random)
-        return self._lawful(trials.on)
+        return Charges.full(terms, asked.caution * matrices, _TRIAL_STEPS_MW)
 
-    def _improve(self, terms: Terms, step: Descent, random: Generator) -> None:
-        cost = max(abs(self._trials.solution().cost), terms.price_without_costs())
-        self._search.improve(step.least_gain * cost, step.kicks, random)
+    def _searched(
+        self, terms: Terms, charges: Charges, on: Bools, steps: list[_Step], random: Generator
+    ) -> Bools:
+        trials = self._trials
+        try:
+            self._units.lean_toward(self._guide, steps[0].lean)
+            trials.solve(terms, charges, on)
+            if not self._has_outlets:
+                self._grid.watch_outlets(trials.values_mw())
+                trials.commit(on)
+                self._has_outlets = True
+            for number, step in enumerate(steps):
+                if number:
+                    self._units.lean_toward(self._guide, step.lean)
+                    trials.commit(trials.on)
+                self._search.improve(step.least_gain, step.kicks, random)
+        except (SolverError, np.linalg.LinAlgError):
+            log.exception("the dispatch by periods failed, and the units stay as they are")
+            self._start_afresh()
+            return on
+        return self._lawful(trials.on)
 
     def _lawful(self, wanted: Bools) -> Bools:
         """The nearest lawful commitment. To be off where it is wanted counts ten times."""

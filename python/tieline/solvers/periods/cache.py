@@ -21,5 +21,5 @@ def _start_a_unit() -> None:
     unit = Unit("unit", 0, 1, 1, 0, 0, 1, 1, 1, 1, 0 * one, one, startups, False, 0, no, no)
     area = AreaProblem(1, one, 0 * one, one, lines=(), units=(unit,), renewables=(), ties=())
     terms, dispatch = prices_only(np.zeros((0, 1)), shortfall_price=100), Dispatch(Grid(area, 1))
-    dispatch.solve(terms, Charges.plain(terms, 0, steps_mw(1, 10)), no[None])
+    dispatch.solve(terms, Charges.full(terms, np.zeros((1, 0, 0)), steps_mw(1, 10)), no[None])
     Search(dispatch).improve(1.0, 0, np.random.default_rng(0))

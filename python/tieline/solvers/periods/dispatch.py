@@ -12,9 +12,8 @@ from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.periods import simplex
 from tieline.solvers.periods.grid import FAR_MW, Grid
 from tieline.solvers.periods.units import Curve
-from tieline.solvers.problem import NOISE_MW
 from tieline.solvers.program import SolverError
-from tieline.solvers.relaxation import Solution, Terms
+from tieline.solvers.relaxation import Terms
 
 _REACH_MW = 1500
 _SOLVES_A_FACTORING = 20  # after which a tableau's rounding errors are removed
@@ -27,17 +26,6 @@ class Charges(NamedTuple):
     weights: Floats  # [direction, period]
     multipliers: Floats
     steps_mw: Floats  # from the target, between which each square is taken to be straight
-
-    @staticmethod
-    def plain(terms: Terms, ties: int, steps_mw: Floats) -> "Charges":
-        rows, periods = terms.targets_mw.shape
-        directions = np.vstack([np.eye(rows), np.arange(rows) < ties])
-        return Charges(
-            np.broadcast_to(directions, (periods, rows + 1, rows)),
-            np.vstack([terms.tie_weights, terms.net_weights]),
-            np.vstack([terms.multipliers, np.zeros(periods)]),
-            steps_mw,
-        )
 
     @staticmethod
     def full(terms: Terms, matrices: Floats, steps_mw: Floats) -> "Charges":
@@ -121,42 +109,10 @@ class Dispatch:
         return grown
 
     def values_mw(self) -> Floats:
-        return self._read()[0][: self.grid.columns]
-
-    def solution(self) -> Solution:
-        """It may break ramps, and so is no plan."""
-        grid, (values, prices), on = self.grid, self._read(), self.on
-        columns, problem = grid.columns, grid.problem
-        first_line = columns + 2 + len(self._charges.weights)
-        multipliers = np.einsum(
-            "tdr,dt->rt", self._charges.directions, prices[columns + 2 : first_line]
-        )
-        multipliers[: len(grid.ties)] += prices[grid.ties]
-        short_mw = np.abs(values[columns] - grid.demand_mw)
-        short_mw += (problem.reserve_mw - values[columns + 1]).clip(min=0)
-        over_mw = (values[first_line:] - grid.limits_mw - NOISE_MW).clip(min=0).sum(axis=0)
-        cost = grid.units.cost(on, values[: len(on)]) + (grid.overload_price or 0) * over_mw.sum()
-        cost += np.dot([each.price for each in problem.reliefs], values[grid.reliefs].sum(axis=1))
-        exports_mw = (grid.border @ values[:columns].T[..., None])[..., 0].T + grid.border_mw
-        for row, tie in enumerate(problem.ties):
-            exports_mw[row] = exports_mw[row].clip(tie.minimum_mw, tie.maximum_mw)
-        return Solution(
-            objective=self.total(),
-            cost=float(cost),
-            exports_mw=exports_mw,
-            marginal_cost=-multipliers,
-            on=on.astype(float),
-            output_mw=values[: len(on)],
-            reserve_mw=np.zeros(on.shape),
-            renewable_mw=np.zeros((0, problem.periods)),
-            shortfall_mw=(short_mw - NOISE_MW).clip(min=0) + over_mw * (not grid.overload_price),
-            is_rough=True,
-        )
-
-    def _read(self) -> tuple[Floats, Floats]:
-        values, prices = np.empty((2, len(self.programmes.first) - 1, self.grid.problem.periods))
-        simplex.read(self.programmes, values, prices)
-        return values, prices
+        """[column, period]. They may break ramps, and so are no plan."""
+        values = np.empty((self.grid.columns, self.grid.problem.periods))
+        simplex.read(self.programmes, values)
+        return values
 
     def _curves(self) -> tuple[list[Floats], list[Floats]]:
         """The edges and the slopes, each [variable, edge, period] for a run of like variables."""

@@ -439,11 +439,11 @@ def solve_afresh(p: Programmes, t: int) -> bool:
 
 
 @compiled
-def read(p: Programmes, values: Floats, prices: Floats) -> None:
-    """Fill in two tables of [variable, period]."""
+def read(p: Programmes, values: Floats) -> None:
+    """Fill in a table of [variable, period], for the first few variables."""
     for t in range(len(p.tableau)):
         for v in range(len(values)):
-            values[v, t], prices[v, t] = _value(p, t, t, v), _price(p, t, t, v)
+            values[v, t] = _value(p, t, t, v)
 
 
 @compiled

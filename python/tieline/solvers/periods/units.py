@@ -13,7 +13,7 @@ from tieline.solvers.problem import NOISE_MW, Unit
 from tieline.solvers.relaxation import Solution
 
 _MOST_STEPS = 8  # of a ramp after a start or before a stop
-_BEND_FACTOR, _BEND_FADING = 1.5, 0.8
+_BEND_FACTOR = 1.2  # of a ramp's rent, so that the unit stays where it is held
 _ROUGH_SHARE = 0.02  # of a unit, by which a relaxation's output may miss its bound
 
 
@@ -78,14 +78,6 @@ class Units:
     def start_costs(self, on: Bools) -> Floats:
         return np.array([starts_cost(self.rules, g, row) for g, row in enumerate(on)])
 
-    def cost(self, on: Bools, output_mw: Floats) -> float:
-        """Without the bends and the lean."""
-        running = sum(
-            np.vdot(slopes[:-1], np.diff(np.minimum(edges, mw), axis=0))
-            for (edges, slopes), mw in zip(self._plain, output_mw, strict=True)
-        )
-        return float(running + self.fixed_cost[on].sum() + self.start_costs(on).sum())
-
     def price_ramps(self, solution: Solution) -> None:
         """Learn from a solution that keeps the ramps. They limit each unit's reserve, and its curve
         is bent where they hold it back from what its price asks."""
@@ -106,18 +98,13 @@ class Units:
             rent = sign * (price - np.array(list(slopes)))
             is_held = on & (sign * (bound_mw - mw) > room_mw) & (rent > self._noise_price)
             self._bends_mw[side][is_held] = mw[is_held]
-            prices = _BEND_FADING * self._bend_prices[side]
-            self._bend_prices[side] = np.maximum(prices, is_held * _BEND_FACTOR * rent)
+            self._bend_prices[side] = is_held * _BEND_FACTOR * rent
         self._bend()
 
     def lean_toward(self, guide: Floats, times: float) -> None:
         """In a search, a unit pays so many times its fixed costs for leaving a guide."""
         stakes = np.abs(self.fixed_cost) + self._cold_costs / guide.shape[1]
         self._lean = times * stakes * (1 - 2 * guide)
-
-    def forget_ramps(self) -> None:
-        self._bend_prices[:], self._reach_mw[:] = 0, np.inf
-        self._bend()
 
     def _bend(self) -> None:
         bends_mw, prices = self._bends_mw, self._bend_prices
