@@ -45,8 +45,8 @@ class Arcs(NamedTuple):
 def cut_into_arcs(fleet: Fleet, schedules: Schedules) -> Arcs:
     """Return the arcs of at most one schedule for each unit."""
     periods, size = schedules.on.shape[1], schedules.on.size
-    cell, tail, head, idle = np.zeros((4, size), np.int64)
-    cost, flow = np.zeros((2, size))
+    (cell, tail, head), cost = np.empty((3, size), np.int64), np.empty(size)
+    flow, idle = np.zeros(size), np.zeros(size, np.int64)
     on = schedules.on.flatten()
     output_mw, reserve_mw = schedules.output_mw.flatten(), schedules.reserve_mw.flatten()
     arcs = Arcs(cell, tail, head, on, output_mw, reserve_mw, cost, flow, np.zeros_like(on), idle)
@@ -60,35 +60,56 @@ def _cut(fleet: Fleet, units: Ints, periods: int, levels: int, arcs: Arcs) -> No
     """Fill in the cells, states and costs."""
     states_a_cell = 4 * (periods + 1) * levels
     for row, u in enumerate(units):
+        at = slice(row * periods, (row + 1) * periods)
+        on, output_mw, cost, head = arcs.on[at], arcs.output_mw[at], arcs.cost[at], arcs.head[at]
+        _produce(fleet, u, on, output_mw, cost)
+        _number_outputs(fleet, u, output_mw, levels, head)
+        if_on, if_off = (
+            min(_memory(fleet, u, True), periods),
+            min(_memory(fleet, u, False), periods),
+        )
         # For how many periods the unit has been as it was; ample if from the start.
-        was_on, held = fleet.initially_on[u], periods
+        was_on, held, state = fleet.initially_on[u], periods, u * periods * states_a_cell
         for t in range(periods):
-            arc, cell = row * periods + t, u * periods + t
-            is_on, above_mw = arcs.on[arc], arcs.output_mw[arc] - fleet.minimum_mw[u]
-            if is_on:
-                arcs.cost[arc] = fleet.cost_factor[u, t] * _production_cost(
-                    fleet.curve[u], above_mw
-                )
+            arc, cell, is_on = np.uint64(row * periods + t), u * periods + t, on[t]
             # A start is charged to the period before it, after which the time off is forgotten.
             if is_on and not was_on:
-                arcs.cost[arc - (t > 0)] += _start_cost(fleet, u, t, held)
+                cost[max(t - 1, 0)] += _start_cost(fleet, u, t, held)
             was_on, held = is_on, held + 1 if is_on == was_on else 1
-            arcs.cell[arc], arcs.head[arc] = cell, (cell + 1) * states_a_cell
-            arcs.tail[arc] = arcs.head[arc - 1] if t > 0 else cell * states_a_cell
+            arcs.cell[arc], arcs.tail[arc], state = cell, state, (cell + 1) * states_a_cell
             if t + 1 < periods:
-                after = arcs.on[arc + 1]
-                level = _level(fleet, u, above_mw, levels) if is_on and after else 0
-                to_run = max(min(_memory(fleet, u, is_on), periods) - held, 0) * (is_on == after)
-                arcs.head[arc] += (level * (periods + 1) + to_run) * 4 + 2 * is_on + after
+                after = on[t + 1]
+                to_run = max((if_on if is_on else if_off) - held, 0) * (is_on == after)
+                level = head[t] * (is_on & after)
+                state += (level * (periods + 1) + to_run) * 4 + 2 * is_on + after
+            head[t] = state
 
 
 @helper
-def _level(fleet: Fleet, u: int, above_mw: float, levels: int) -> int:
-    """Number an output, or return 0 if no ramp from it could bind."""
-    range_mw = fleet.range_mw[u]
-    if above_mw <= fleet.ramp_down_mw[u] and above_mw + fleet.ramp_up_mw[u] >= range_mw:
-        return 0
-    return 1 + int(np.rint(min(max(above_mw / max(range_mw, 1), 0), 1) * (levels - 2)))
+def _produce(fleet: Fleet, u: int, on: Bools, output_mw: Floats, cost: Floats) -> None:
+    """A convex curve is the highest of its pieces. These loops run on vectors."""
+    curve, minimum_mw, factor, piece = fleet.curve[u], fleet.minimum_mw[u], fleet.cost_factor[u], 0
+    for t in range(len(on)):
+        cost[t] = -np.inf
+    while curve[piece, 0] < np.inf:
+        from_mw, at_first, slope = curve[piece, 0], curve[piece, 1], curve[piece, 2]
+        for t in range(len(on)):
+            cost[t] = max(cost[t], at_first + slope * (output_mw[t] - minimum_mw - from_mw))
+        piece += 1
+    for t in range(len(on)):
+        cost[t] = factor[t] * cost[t] if on[t] else 0.0
+
+
+@helper
+def _number_outputs(fleet: Fleet, u: int, output_mw: Floats, levels: int, level: Ints) -> None:
+    """The number is 0 where no ramp from the output could bind."""
+    range_mw, up_mw, down_mw = fleet.range_mw[u], fleet.ramp_up_mw[u], fleet.ramp_down_mw[u]
+    minimum_mw = fleet.minimum_mw[u]
+    for t in range(len(level)):
+        above_mw = output_mw[t] - minimum_mw
+        is_free = (above_mw <= down_mw) & (above_mw + up_mw >= range_mw)
+        share = min(max(above_mw / max(range_mw, 1.0), 0.0), 1.0)
+        level[t] = 0 if is_free else 1 + int(np.rint(share * (levels - 2)))
 
 
 @helper
@@ -99,16 +120,6 @@ def _memory(fleet: Fleet, u: int, is_on: bool) -> int:
         for lag in fleet.max_lag[u]:
             memory = max(memory, lag)
     return memory
-
-
-@helper
-def _production_cost(curve: Floats, above_mw: float) -> float:
-    """A convex curve is the highest of its pieces."""
-    cost, piece = -np.inf, 0
-    while curve[piece, 0] < np.inf:
-        cost = max(cost, curve[piece, 1] + curve[piece, 2] * (above_mw - curve[piece, 0]))
-        piece += 1
-    return cost
 
 
 @helper

@@ -89,7 +89,7 @@ def balance(
 ) -> tuple[Floats, Floats]:
     """Move the flows and the coupling's vertex. Return what each row lacks, and its turnover."""
     programme, vertex = coupling.programme(supply_mw), coupling.vertex
-    curves, size, periods = programme.curves, len(stiffness), flows.counts.shape[1]
+    curves, size, periods = programme.curves, len(stiffness), coupling.problem.periods
     values = np.clip(vertex.values, curves.start[curves.first], curves.end[curves.last])
     at = (curves.first + curves.last) // 2
     variables = _Variables(
@@ -107,7 +107,6 @@ def balance(
     chains, forks = _Chains._make([coupling.chains, *by_period, slack_share]), Forks.of(flows, bus)
     matrices = programme.matrix, coupling.feed
     _descend(*matrices, variables, rows, chains, forks, column, _STEPS, _SWEEPS)
-    forks.give_back(flows)
     coupling.move_to(Vertex(values, vertex.basic, rows.dual))
     return values[levels] - each["supply_mw"], each["turnover_mw"].copy()
 
@@ -139,7 +138,7 @@ def _descend(
                     _solve_chain(chains)
                     _move_chain(matrix, variables, rows, j, chains.step, column)
             for run in range(len(forks.first_fork) - 1):
-                first, stop = forks.first_fork[run], forks.first_fork[run + 1]
+                first, stop = np.int64(forks.first_fork[run]), np.int64(forks.first_fork[run + 1])
                 _find_paths(feed, rows, forks, periods, first, stop)
                 _move_flows(feed, variables, rows, forks, periods, first, stop, column)
 

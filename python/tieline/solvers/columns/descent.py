@@ -117,7 +117,7 @@ class Descent:
         lack_mw, turnover_mw = balance(
             coupling, self._flows, self._fleet.bus, self.supply_mw, stiffness.by_row(), least_gain
         )
-        self.work += _WORK_A_PASS + int(self._flows.counts.sum()) + len(coupling.feed.value) // 2
+        self.work += _WORK_A_PASS + self._flows.size + len(coupling.feed.value) // 2
         self.work += _WORK_A_RULE * self._rules
         self._flows.follow(_IDLE_PASSES)
         self._is_crowded = self._flows.crowded()

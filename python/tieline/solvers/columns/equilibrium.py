@@ -129,7 +129,7 @@ class Equilibrium:
         else:
             guess = first_prices(self._problem, terms, self._price)
             coupling = Coupling(self._problem, self._network, terms, guess)
-            flows, breaks = Flows.sized(*masks.may_be_on.shape), np.ones(len(self._fleet.bus), bool)
+            flows, breaks = Flows(*masks.may_be_on.shape), np.ones(len(self._fleet.bus), bool)
         if breaks.any():
             prices = coupling.prices(coupling.vertex.duals)
             flows.replace(self._fleet, any_schedules(self._fleet, prices, masks, breaks))

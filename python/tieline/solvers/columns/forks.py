@@ -1,7 +1,7 @@
-"""The cells in which a unit has several arcs, packed side by side.
+"""The cells in which a unit has several arcs, as a graph.
 
-Only there can flow move, and they are a few in a hundred. Packed, they stay in the processor's
-cache through all the sweeps of a pass, and each arc knows its states by number.
+Only there can flow move, and they are a few in a hundred. They stay in the processor's cache
+through all the sweeps of a pass, and each arc knows its states by number.
 """
 
 from typing import Any, NamedTuple, Self
@@ -11,119 +11,84 @@ from numpy.typing import NDArray
 
 from tieline.common.arrays import Bools, Ints
 from tieline.solvers.columns.compiled import compiled, helper
-from tieline.solvers.columns.flows import Flows
+from tieline.solvers.columns.flows import Flows, Packed
 from tieline.solvers.columns.sparse import Indices
 
 # The first states: where a run ends, where it ends off the unit's only way, and a dead end in it.
 END, WRONG_END, DEAD_END, _FIRST_STATE = range(4)
-_ARC = np.dtype(
-    [(name, np.float64) for name in ("output_mw", "reserve_mw", "cost", "flow")]
-    + [("tail", np.uint32), ("head", np.uint32)]
-)
 _STATE = np.dtype(
     [("least", np.float64), ("most", np.float64), ("cheapest", np.uint32), ("dearest", np.uint32)]
 )
+_FIRST_STATES = np.array([(0, 0, 0, 0), (np.inf, 0, 0, 0), (np.inf, -np.inf, 0, 0)], _STATE)
+_ONE = np.uint64(1)
 
 
 class Forks(NamedTuple):
     """A *run* is one unit's consecutive forks. Each list of firsts has one more at its end."""
 
-    first_fork: Ints  # [run]
-    first_state: Ints  # [fork]: of those from which its arcs leave
-    first_arc: Indices
+    first_fork: Indices  # [run]
+    first_state: Indices  # [fork]: of those from which its arcs leave
     place: Indices  # in a flat [site, period]
     period: Indices
-    arcs: NDArray[Any]
+    first_arc: Indices
+    arcs: NDArray[Any]  # those of the `Flows` themselves
     is_relieved: Bools  # [arc]: whether it has lost flow in this sweep
     states: NDArray[Any]  # the values of the paths to the run's end, and their first arcs
     names: Ints  # [state]: its number in `Flows`
 
     @classmethod
     def of(cls, flows: Flows, bus: Ints) -> Self:
-        count, arcs = _count(flows.counts.ravel())
-        by_fork = *np.empty((2, count + 1), np.int64), *np.empty((3, count + 1), np.uint32)
-        states = np.empty(_FIRST_STATE + arcs, _STATE)
-        states[:_FIRST_STATE] = [(0, 0, 0, 0), (np.inf, 0, 0, 0), (np.inf, -np.inf, 0, 0)]
-        by_arc = np.empty(arcs, _ARC), np.empty(arcs, np.bool_)
-        forks = cls._make([*by_fork, *by_arc, states, np.empty(len(states), np.int64)])
-        return forks._replace(first_fork=forks.first_fork[: _pack(flows, bus, forks) + 1])
-
-    def give_back(self, flows: Flows) -> None:
-        """Put the arcs' flows where they came from."""
-        _unpack(self, flows)
+        packed = flows.forks
+        states = np.empty(_FIRST_STATE + len(packed.arcs), _STATE)
+        states[:_FIRST_STATE] = _FIRST_STATES
+        by_fork = np.empty((4, len(packed.cell) + 1), np.uint32)
+        room = np.empty(len(packed.arcs), np.bool_), states, np.empty(len(states), np.int64)
+        forks = cls._make([*by_fork, packed.first_arc, packed.arcs, *room])
+        runs = _connect(packed, flows.states, bus, forks)
+        return forks._replace(first_fork=forks.first_fork[: runs + 1])
 
 
 @compiled
-def _count(counts: NDArray[np.int8]) -> tuple[int, int]:
-    forks = arcs = 0
-    for cell in range(len(counts)):
-        forks, arcs = forks + (counts[cell] > 1), arcs + (counts[cell] > 1) * counts[cell]
-    return forks, arcs
-
-
-@compiled
-def _pack(flows: Flows, bus: Ints, forks: Forks) -> int:
-    """Return the number of runs."""
-    runs, fork, periods = 0, 0, flows.counts.shape[1]
-    forks.first_arc[0], forks.first_state[0] = 0, _FIRST_STATE
-    for u, count in enumerate(flows.counts):
-        for t in range(periods if _has_forks(count) else 0):
-            if count[t] > 1:
-                forks.place[fork], forks.period[fork] = bus[u] * periods + t, t
-                _pack_arcs(flows.arcs[u], count, t, forks, fork)
-                if t > 0 and count[t - 1] > 1:
-                    _join(flows.arcs[u], t - 1, forks, fork - 1)
-                else:
-                    forks.first_fork[runs], runs = fork, runs + 1
-                fork += 1
-    forks.first_fork[runs] = fork
+def _connect(packed: Packed, ways: Ints, bus: Ints, forks: Forks) -> int:
+    """Return the number of runs. `ways` are the states beside the cells that are no forks."""
+    runs, u, periods, count = 0, 0, ways.shape[1] - 1, len(packed.cell)
+    forks.first_state[0] = _FIRST_STATE
+    for fork in range(count):
+        _number_tails(packed, forks, np.uint64(fork))
+    goes_on = False
+    for fork, cell in enumerate(packed.cell):
+        while cell >= (u + 1) * periods:
+            u += 1
+        t = cell - u * periods
+        forks.place[fork], forks.period[fork] = bus[u] * periods + t, t
+        forks.first_fork[runs], runs = fork, runs + (not goes_on)
+        is_inner = t + 1 < periods
+        goes_on = is_inner and fork + 1 < count and packed.cell[fork + 1] == cell + 1
+        for k in range(packed.first_arc[fork], packed.first_arc[fork + 1]):
+            name = packed.labels[k].head
+            if goes_on:
+                forks.arcs[k].head = _state_named(forks, np.uint64(fork + 1), name)
+            else:
+                forks.arcs[k].head = WRONG_END if is_inner and name != ways[u, t + 1] else END
+    forks.first_fork[runs] = count
     return runs
 
 
 @helper
-def _has_forks(count: NDArray[np.int8]) -> bool:
-    most = np.int8(0)
-    for t in range(len(count)):
-        most = max(most, count[t])
-    return bool(most > 1)
+def _number_tails(packed: Packed, forks: Forks, fork: np.uint64) -> None:
+    first = stop = np.uint64(forks.first_state[fork])
+    for k in range(packed.first_arc[fork], packed.first_arc[fork + _ONE]):
+        name, state = packed.labels[k].tail, first
+        forks.names[stop] = name
+        while forks.names[state] != name:
+            state += _ONE
+        forks.arcs[k].tail, stop = state, stop + np.uint64(state == stop)
+    forks.first_state[fork + _ONE] = stop
 
 
 @helper
-def _pack_arcs(
-    arcs: NDArray[Any], count: NDArray[np.int8], t: int, forks: Forks, fork: int
-) -> None:
-    """Their heads are right if the run ends here."""
-    first = states = forks.first_state[fork]
-    is_last = t + 1 < len(count) and count[t + 1] == 1
-    for k in range(count[t]):
-        arc, packed, state = arcs[k, t], forks.arcs[forks.first_arc[fork] + k], first
-        packed.output_mw, packed.reserve_mw = arc.output_mw, arc.reserve_mw
-        packed.cost, packed.flow, forks.names[states] = arc.cost, arc.flow, arc.tail
-        while forks.names[state] != arc.tail:
-            state += 1
-        packed.tail, states = state, states + (state == states)
-        packed.head = WRONG_END if is_last and arc.head != arcs[0, t + 1].tail else END
-    forks.first_arc[fork + 1], forks.first_state[fork + 1] = (
-        forks.first_arc[fork] + count[t],
-        states,
-    )
-
-
-@helper
-def _join(arcs: NDArray[Any], t: int, forks: Forks, fork: int) -> None:
-    """Lead a fork's arcs to the states of the next."""
-    first = np.int64(forks.first_arc[fork])
-    for k in range(forks.first_arc[fork + 1] - first):
-        head = DEAD_END
-        for state in range(forks.first_state[fork + 1], forks.first_state[fork + 2]):
-            head = state if forks.names[state] == arcs[k, t].head else head
-        forks.arcs[first + k].head = head
-
-
-@compiled
-def _unpack(forks: Forks, flows: Flows) -> None:
-    packed = 0
-    for u, count in enumerate(flows.counts):
-        for t in range(len(count) if _has_forks(count) else 0):
-            for k in range(count[t] if count[t] > 1 else 0):
-                flows.arcs[u, k, t].flow, packed = forks.arcs[packed].flow, packed + 1
+def _state_named(forks: Forks, fork: np.uint64, name: int) -> np.uint32:
+    found = np.uint32(DEAD_END)
+    for state in range(forks.first_state[fork], forks.first_state[fork + _ONE]):
+        found = np.uint32(state) if forks.names[state] == name else found
+    return found

@@ -18,7 +18,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tieline.common.arrays import Bools, Floats, Ints
-from tieline.solvers.columns.compiled import compiled, helper
+from tieline.solvers.columns.compiled import compiled, helper, summing_helper
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.program import SolverError
 from tieline.solvers.relaxation import ImpossibleFixingsError
@@ -29,7 +29,9 @@ BEFORE = -1  # the start of a spell, or the stop, that precedes period 0
 # A first search looks no further above the lower bound than these shares of it and of a start.
 _HOPED_SHARE, _HOPED_STARTS = 0.03, 0.3
 _SAME_SHARE = 1e-12
+_ZERO, _ONE = np.uint64(0), np.uint64(1)  # unsigned, which spares a test at every look-up
 _FIRST, _MIDDLE, _LAST = 0, 1, 2  # the places of a period in its spell
+_Index = int | np.uint64
 
 
 def cheapest_schedules(
@@ -202,6 +204,8 @@ def _schedule_unit(
     fleet: Fleet, u: int, unit: _Unit, scratch: _Scratch, cutoff: float
 ) -> tuple[float, int]:
     """Return the unit's least value and its last stop, if that value is below the cutoff."""
+    if not fleet.initially_on[u] and _is_idle(unit, cutoff, scratch):
+        return np.inf, BEFORE
     _bound_periods(unit, scratch)
     _bound_rest(unit, scratch)
     if fleet.initially_on[u]:
@@ -255,6 +259,44 @@ def _search(
         if stop_value[stop] < idle_value:
             idle_value, idle_since = stop_value[stop], stop
     return idle_value, idle_since
+
+
+@helper
+def _is_idle(unit: _Unit, cutoff: float, scratch: _Scratch) -> bool:
+    """Tell whether a unit that is off could not pay for a start, even if it ran in just the periods
+    in which it gains. That is so for most of a fleet, and takes a tenth of the time of a bound."""
+    if not cutoff <= 0 <= unit.cheapest_start:
+        return False
+    curve, least, piece = unit.curve, scratch.least[_FIRST], 0
+    for t in range(len(least)):
+        least[t] = min(_with_full_reserve(unit, t, 0.0, curve[0, VALUE]), 0.0)
+    while curve[piece, MW] < np.inf:
+        at_zero, slope, end_mw = (
+            _along(curve, piece, 0.0),
+            curve[piece, SLOPE],
+            curve[piece + 1, MW],
+        )
+        for t in range(len(least)):
+            mw = min(end_mw, unit.cap_mw[t])
+            least[t] = min(least[t], _with_full_reserve(unit, t, mw, at_zero + slope * mw))
+        piece += 1
+    return unit.cheapest_start + _total(least) >= cutoff
+
+
+@helper
+def _with_full_reserve(unit: _Unit, t: int, mw: float, cost: float) -> float:
+    earnings = unit.energy_price[t] * (unit.minimum_mw + mw)
+    return float(
+        unit.cost_factor[t] * cost - earnings - unit.reserve_price[t] * (unit.cap_mw[t] - mw)
+    )
+
+
+@summing_helper
+def _total(numbers: Floats) -> float:
+    total = 0.0
+    for i in range(len(numbers)):
+        total += numbers[i]
+    return total
 
 
 @helper
@@ -377,13 +419,16 @@ def _advance_spells(unit: _Unit, t: int, live: int, cutoff: float, scratch: _Scr
     slots, kept, leader, leading_value = scratch.slots, 0, -1, np.inf
     for i in range(live):
         slot = slots[i]
-        value = _advance_spell(unit, t, slot, cutoff, scratch)
-        if value < np.inf and not (kept > 0 and _dominates(scratch, slots[kept - 1], slot)):
+        goes_on = _advance_spell(unit, t, slot, cutoff, scratch)
+        if goes_on and not (kept > 0 and _dominates(scratch, slots[kept - 1], slot)):
             if kept > 0 and not _may_stop(unit, scratch.start[slots[kept - 1]], t + 2):
                 kept -= _absorb(scratch, slot, slots[kept - 1], t)
             slots[i], slots[kept], kept = slots[kept], slot, kept + 1
-            if value < leading_value and _may_stop(unit, scratch.start[slot], t + 2):
-                leader, leading_value = slot, value
+            if live > 1 and _may_stop(unit, scratch.start[slot], t + 2):
+                function = scratch.functions[slot]
+                value = function[_lowest(function, scratch.knots[slot]), VALUE]
+                if value < leading_value:
+                    leader, leading_value = slot, value
     if leader < 0 or kept == 1:
         return kept
     live, kept = kept, 0
@@ -395,10 +440,10 @@ def _advance_spells(unit: _Unit, t: int, live: int, cutoff: float, scratch: _Scr
 
 
 @helper
-def _advance_spell(unit: _Unit, t: int, slot: int, cutoff: float, scratch: _Scratch) -> float:
+def _advance_spell(unit: _Unit, t: int, slot: int, cutoff: float, scratch: _Scratch) -> bool:
     """Record a stop after this period if it is the best so far, and then go on instead.
 
-    Return the spell's least value, or infinity if it cannot beat the cutoff.
+    Return whether the spell could still beat the cutoff.
     """
     so_far, spread = scratch.functions[slot], scratch.functions[-1]
     start, stop, cap_mw = scratch.start[slot], t + 1, _cap_mw(unit, t, scratch.start[slot], False)
@@ -406,7 +451,7 @@ def _advance_spell(unit: _Unit, t: int, slot: int, cutoff: float, scratch: _Scra
         so_far, scratch.knots[slot], unit, cap_mw, unit.reserve_price[t], spread
     )
     if value + scratch.rest_if_on[t] >= cutoff:
-        return np.inf
+        return False
     while scratch.eldest[slot] != start and _may_stop(
         unit, scratch.younger[scratch.eldest[slot]], stop
     ):
@@ -416,7 +461,7 @@ def _advance_spell(unit: _Unit, t: int, slot: int, cutoff: float, scratch: _Scra
     if may_pay and _may_stop(unit, scratch.eldest[slot], stop):
         _end_spell(unit, t, slot, scratch)
     scratch.knots[slot] = knots = _produce(spread, count, unit, t, cap_mw, so_far)
-    return so_far[_lowest(so_far, knots), VALUE] if knots > 0 else np.inf
+    return knots > 0
 
 
 @helper
@@ -520,25 +565,25 @@ def _ramp(
     within reach of each p then moves the falling part of the function left, and the rising part
     right. Return the number of knots, the best q of all, and its value.
     """
-    count, kink_mw = 0, cap_mw - unit.ramp_up_mw
-    for k in range(knots):
-        mw, slope = so_far[k, MW], so_far[k, SLOPE]
-        value = so_far[k, VALUE] - reserve_price * min(cap_mw, mw + unit.ramp_up_mw)
-        _set_knot(out, count, mw, value, slope - reserve_price if mw < kink_mw else slope)
-        count += 1
-        if reserve_price > 0 and k + 1 < knots and mw < kink_mw < so_far[k + 1, MW]:
-            value = _along(so_far, k, kink_mw) - reserve_price * cap_mw
-            _set_knot(out, count, kink_mw, value, slope)
-            count += 1
-
-    lowest = _lowest(out, count)
-    best_mw = out[lowest, MW]
-    for k in range(count, lowest, -1):
-        _set_knot(out, k, out[k - 1, MW] + unit.ramp_up_mw, out[k - 1, VALUE], out[k - 1, SLOPE])
-    out[lowest, SLOPE] = 0.0
-    for k in range(lowest + 1):
-        out[k, MW] -= unit.ramp_down_mw
-    return count + 1, best_mw, out[lowest, VALUE]
+    up_mw, shift_mw, kink_mw = unit.ramp_up_mw, -unit.ramp_down_mw, cap_mw - unit.ramp_up_mw
+    count, k, last, is_falling = _ZERO, _ZERO, np.uint64(knots - 1), True
+    mw = best_mw = so_far[0, MW]
+    value = least = so_far[0, VALUE] - reserve_price * min(cap_mw, mw + up_mw)
+    while True:
+        slope = so_far[k, SLOPE] - reserve_price if mw < kink_mw else so_far[k, SLOPE]
+        if is_falling and (k == last or not slope < 0):
+            _set_knot(out, count, mw + shift_mw, value, 0.0)
+            count, is_falling, shift_mw, best_mw, least = count + _ONE, False, up_mw, mw, value
+        _set_knot(out, count, mw + shift_mw, value, slope)
+        count += _ONE
+        if k == last:
+            return int(count), best_mw, least
+        if mw < kink_mw < so_far[k + _ONE, MW] and reserve_price > 0:
+            mw, value = kink_mw, _along(so_far, k, kink_mw) - reserve_price * cap_mw
+        else:
+            k += _ONE
+            mw = so_far[k, MW]
+            value = so_far[k, VALUE] - reserve_price * min(cap_mw, mw + up_mw)
 
 
 @helper
@@ -548,20 +593,28 @@ def _produce(reachable: Floats, knots: int, unit: _Unit, t: int, top_mw: float, 
     if mw > top_mw + ROUNDING_MW:
         return 0
     curve, factor, energy_price = unit.curve, unit.cost_factor[t], unit.energy_price[t]
-    margin = energy_price - unit.reserve_price[t]
-    count = i = j = 0
+    margin, at_minimum = energy_price - unit.reserve_price[t], energy_price * unit.minimum_mw
+    count = i = j = _ZERO
+    last = np.uint64(knots - 2)
     while True:
-        while i + 2 < knots and reachable[i + 1, MW] <= mw:
-            i += 1
-        while curve[j + 1, MW] <= mw:
-            j += 1
-        earnings = energy_price * unit.minimum_mw + margin * mw
-        value = _along(reachable, i, mw) + factor * _along(curve, j, mw) - earnings
-        _set_knot(out, count, mw, value, reachable[i, SLOPE] + factor * curve[j, SLOPE] - margin)
-        count += 1
+        while i < last and reachable[i + _ONE, MW] <= mw:
+            i += _ONE
+        while curve[j + _ONE, MW] <= mw:
+            j += _ONE
+        from_mw, cost, slope = curve[j, MW], curve[j, VALUE], curve[j, SLOPE]
+        value, end_mw = _along(reachable, i, mw), min(top_mw, curve[j + _ONE, MW])
+        while True:
+            value = value + factor * (cost + slope * (mw - from_mw)) - (at_minimum + margin * mw)
+            _set_knot(out, count, mw, value, reachable[i, SLOPE] + factor * slope - margin)
+            next_mw = reachable[i + _ONE, MW]
+            if not next_mw < end_mw:
+                break
+            count, i = count + np.uint64(next_mw > mw), i + _ONE
+            mw, value = next_mw, reachable[i, VALUE]
+        count += _ONE
         if mw >= top_mw:
-            return count
-        mw = min(top_mw, reachable[i + 1, MW], curve[j + 1, MW])
+            return int(count)
+        mw = end_mw
 
 
 @helper
@@ -591,12 +644,12 @@ def _trace_spell(
 
 
 @helper
-def _set_knot(function: Floats, k: int, mw: float, value: float, slope: float) -> None:
+def _set_knot(function: Floats, k: _Index, mw: float, value: float, slope: float) -> None:
     function[k, MW], function[k, VALUE], function[k, SLOPE] = mw, value, slope
 
 
 @helper
-def _along(function: Floats, k: int, mw: float) -> float:
+def _along(function: Floats, k: _Index, mw: float) -> float:
     """Evaluate the piece that begins at knot k."""
     value: float = function[k, VALUE] + function[k, SLOPE] * (mw - function[k, MW])
     return value
