@@ -102,7 +102,8 @@ class LineLimits:
 
         `margins_mw`, [branch, period], is how far the flows should stay below their limits.
         """
-        line, period = np.nonzero(np.abs(flows_mw) - self.limits_mw > ROUNDING_MW - margins_mw)
+        is_over = np.abs(flows_mw) - self.limits_mw > ROUNDING_MW - margins_mw
+        line, period = np.divmod(np.flatnonzero(is_over), is_over.shape[1])
         sign = np.where(flows_mw[line, period] < 0, -1, 1)
         rows = LineRows(line, line, period, sign, 0.0 * sign, self.limits_mw[line, period])
         for case in range(len(self._detours)):

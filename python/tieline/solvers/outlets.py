@@ -29,11 +29,21 @@ def with_outlets(problem: AreaProblem, least_buses: int = _LEAST_BUSES) -> AreaP
     if ample_mw > np.iinfo(np.int32).max / 1000:
         return problem
     graph, sink = _capacities(problem, ample_mw), len(problem.load_share)
+    nearby_mw = _nearby_mw(graph)
     outlets_mw = {
         bus: float(maximum_flow(graph, bus, sink).flow_value) + _SLACK_MW
-        for bus in {unit.bus for unit in problem.units}
+        for bus in {unit.bus for unit in problem.units if unit.maximum_mw > nearby_mw[unit.bus]}
     }
-    return replace(problem, units=tuple(_bent(u, outlets_mw[u.bus]) for u in problem.units))
+    units = (_bent(unit, outlets_mw.get(unit.bus, np.inf)) for unit in problem.units)
+    return replace(problem, units=tuple(units))
+
+
+def _nearby_mw(graph: csr_array) -> Floats:
+    """What each bus and its neighbours can take. A unit that is no larger needs no search."""
+    arcs, sink = graph.tocoo(), graph.shape[0] - 1
+    uptake_mw = np.append(graph[:sink, [sink]].toarray(), np.inf)
+    taken_mw = np.minimum(arcs.data, uptake_mw[arcs.col]) * (arcs.row != arcs.col)
+    return np.asarray(np.bincount(arcs.row, taken_mw, sink), np.float64)
 
 
 def _capacities(problem: AreaProblem, ample_mw: float) -> csr_array:

@@ -1,6 +1,7 @@
 """A network with some set of lines in service: its flows, and where a lost line's flow goes."""
 
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 
 import numpy as np
 from scipy.sparse import diags_array
@@ -11,6 +12,7 @@ from tieline.common.power_flow import SPLITTING_SHARE, incidence
 from tieline.solvers.network import cycles
 from tieline.solvers.problem import Line
 
+_DENSE_BUSES = 300  # with fewer, a product with all the shift factors is quicker than a solve
 _LOSSES_AT_ONCE = 256
 _PAIRS_AT_ONCE = 100_000  # of a branch and a loss; this bounds the memory that a search takes
 # Their fourth powers, and products of those, fit in single precision.
@@ -36,7 +38,13 @@ class Topology:
 
     def flows_mw(self, injections_mw: Floats) -> Floats:
         """Return [branch, case], from [bus, case]."""
+        if self._flow_per_angle.shape[1] < _DENSE_BUSES:
+            return self._all_factors @ injections_mw[1:]
         return np.asarray(self._flow_per_angle @ self._lu.solve(injections_mw[1:]))
+
+    @cached_property
+    def _all_factors(self) -> Floats:
+        return np.asarray(self._lu.solve(self._flow_per_angle.toarray().T).T)
 
     def loop_flows_mw(self, shifts_mw: Floats) -> Floats:
         """Return what phase shifts [line, case] drive while nothing is injected, [branch, case]."""

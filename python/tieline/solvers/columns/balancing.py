@@ -19,7 +19,8 @@ from tieline.solvers.columns.forks import Forks
 from tieline.solvers.columns.separable import Vertex
 from tieline.solvers.columns.sparse import Indices, Sparse
 
-_STEPS, _SWEEPS = 3, 2  # of the method of multipliers, and over all variables in each of those
+_STEPS, _SWEEPS = 5, 2  # of the method of multipliers, and over all variables in each of those
+_PAUSE = 3  # the sweeps that leave out what has just had nothing to gain, as most has
 _GRAIN = 2.0**-30  # flows are multiples of this, so that their sums are exact
 _NONE = -1
 _NO_GAIN = 1e-12
@@ -79,6 +80,14 @@ class _Chains(NamedTuple):
     slack_share: Floats  # [row]: of its stiffness, while it does not bind
 
 
+class _Turns(NamedTuple):
+    """The next sweep in which each is to be tried."""
+
+    sources: NDArray[np.uint8]
+    chains: NDArray[np.uint8]
+    runs: NDArray[np.uint8]
+
+
 def balance(
     coupling: Coupling,
     flows: Flows,
@@ -106,7 +115,10 @@ def balance(
     by_period = *np.zeros((7, periods)), np.zeros(periods, np.bool_)
     chains, forks = _Chains._make([coupling.chains, *by_period, slack_share]), Forks.of(flows, bus)
     matrices = programme.matrix, coupling.feed
-    _descend(*matrices, variables, rows, chains, forks, column, _STEPS, _SWEEPS)
+    turns = _Turns._make(
+        np.zeros(len(each), np.uint8) for each in (values, chains.first, forks.first_fork)
+    )
+    _descend(*matrices, variables, rows, chains, forks, column, turns, _STEPS, _SWEEPS, _PAUSE)
     coupling.move_to(Vertex(values, vertex.basic, rows.dual))
     return values[levels] - each["supply_mw"], each["turnover_mw"].copy()
 
@@ -120,8 +132,10 @@ def _descend(
     chains: _Chains,
     forks: Forks,
     column: _Column,
+    turns: _Turns,
     steps: int,
     sweeps: int,
+    pause: int,
 ) -> None:
     periods = len(chains.step)
     for step in range(steps + 1):
@@ -129,18 +143,32 @@ def _descend(
             if 0 < step < steps:
                 rows.centre[i] = rows.dual[i]
             _follow_supply(variables, rows, i)
-        for _ in range(sweeps if step < steps else 0):
+        for sweep in range(step * sweeps, min(step + 1, steps) * sweeps):
             for j in range(len(variables.value)):
-                if not 0 <= j - rows.first_level < len(rows.dual):
-                    _move_source(matrix, variables, rows, j)
-            for j in chains.first:
-                if _model_chain(matrix, variables, rows, j, chains):
-                    _solve_chain(chains)
-                    _move_chain(matrix, variables, rows, j, chains.step, column)
+                is_source = not 0 <= j - rows.first_level < len(rows.dual)
+                if (
+                    is_source
+                    and turns.sources[j] <= sweep
+                    and not _move_source(matrix, variables, rows, j)
+                ):
+                    turns.sources[j] = sweep + 1 + pause
+            for chain, j in enumerate(chains.first):
+                if turns.chains[chain] <= sweep:
+                    turns.chains[chain] = sweep + 1 + pause
+                    if _model_chain(matrix, variables, rows, j, chains):
+                        _solve_chain(chains)
+                        if (
+                            _move_chain(matrix, variables, rows, j, chains.step, column)
+                            > _LEAST_SOURCE_GAIN * rows.least_gain
+                        ):
+                            turns.chains[chain] = 0
             for run in range(len(forks.first_fork) - 1):
+                if turns.runs[run] > sweep:
+                    continue
                 first, stop = np.int64(forks.first_fork[run]), np.int64(forks.first_fork[run + 1])
                 _find_paths(feed, rows, forks, periods, first, stop)
-                _move_flows(feed, variables, rows, forks, periods, first, stop, column)
+                if not _move_flows(feed, variables, rows, forks, periods, first, stop, column):
+                    turns.runs[run] = sweep + 1 + pause
 
 
 @helper
@@ -211,22 +239,23 @@ def _price(matrix: Sparse, rows: _Rows, j: int) -> float:
 
 
 @helper
-def _move_source(matrix: Sparse, variables: _Variables, rows: _Rows, j: int) -> None:
+def _move_source(matrix: Sparse, variables: _Variables, rows: _Rows, j: int) -> bool:
     price, old, at = _price(matrix, rows, j), variables.value[j], variables.at[j]
     is_linear, gain = variables.first[j] == variables.last[j], price - variables.slope[at]
     if is_linear and (old >= variables.end[at] if gain > 0 else old <= variables.start[at]):
-        return
+        return False
     if is_linear and gain == 0:
-        return
+        return False
     first, stop, new = matrix.start[j], matrix.start[j + 1], old
     for _ in range(2):
         softness = _softness(rows, matrix.row[first:stop], matrix.value[first:stop], new - old)
         new = _settle(variables, j, old, price, softness)
         if new == old or (is_linear and gain * (new - old) < _LEAST_SOURCE_GAIN * rows.least_gain):
-            return
+            return False
     variables.value[j] = new
     for e in range(first, stop):
         _supply(variables, rows, matrix.row[e], (new - old) * matrix.value[e])
+    return True
 
 
 @helper
@@ -305,9 +334,9 @@ def _choose_held(chain: _Chains) -> bool:
 @helper
 def _move_chain(
     matrix: Sparse, variables: _Variables, rows: _Rows, first: int, step: Floats, column: _Column
-) -> None:
+) -> float:
     """Take as much of each stretch of a step as pays, now that slack rows may come to bind."""
-    since, size, gain = 0, 0, 0.0
+    since, size, gain, gained = 0, 0, 0.0, 0.0
     for t in range(len(step) + 1):
         j = first + t
         if t < len(step) and step[t] != 0:
@@ -324,7 +353,9 @@ def _move_chain(
                 _supply(variables, rows, row[e], share * change_mw[e])
             for each in range(since, t):
                 variables.value[first + each] += share * step[each]
+            gained += share * gain
         since, size, gain = t + 1, 0, 0.0
+    return gained
 
 
 @helper
@@ -372,15 +403,19 @@ def _move_flows(
     first: int,
     stop: int,
     column: _Column,
-) -> None:
+) -> bool:
     """Make a move wherever two paths part. Only one may relieve an arc, which bounds the work."""
+    has_moved = False
     for fork in range(first, stop):
         for each in range(forks.first_state[fork], forks.first_state[fork + 1]):
             state = forks.states[each]
             if state.most > state.least and state.cheapest != state.dearest:
                 could_gain = (state.most - state.least) * forks.arcs[state.dearest].flow
                 if could_gain > rows.least_gain and not forks.is_relieved[state.dearest]:
-                    _move_flow(feed, variables, rows, forks, periods, fork, each, column)
+                    has_moved |= _move_flow(
+                        feed, variables, rows, forks, periods, fork, each, column
+                    )
+    return has_moved
 
 
 @helper
@@ -393,7 +428,7 @@ def _move_flow(
     first: int,
     state: int,
     column: _Column,
-) -> None:
+) -> bool:
     """Move flow from one path to another, up to where they meet, until they are worth the same."""
     to, off = forks.states[state].cheapest, forks.states[state].dearest
     stop, size, gain, most = first, 0, 0.0, 1.0
@@ -413,16 +448,17 @@ def _move_flow(
             break
         to, off = forks.states[new.head].cheapest, forks.states[old.head].dearest
     if not gain * most > rows.least_gain:
-        return
+        return False
     changed, change_mw, share = column.row[:size], column.change_mw[:size], 0.0
     for _ in range(2):
         wanted = gain * _softness(rows, changed, change_mw, share)
         share = min(most, np.floor(wanted / _GRAIN) * _GRAIN)
         if gain * share <= rows.least_gain:
-            return
+            return False
     for e in range(size):
         _supply(variables, rows, changed[e], share * change_mw[e])
     _shift(forks, state, stop - first, share)
+    return True
 
 
 @helper

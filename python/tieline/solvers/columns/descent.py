@@ -28,14 +28,14 @@ _WITH_STORES = 3  # The bound of many stores is rougher, by about this factor.
 # With weights the answer is wanted and not the bound. Each proof may fall this much further short.
 _LENIENCY = 4
 # The gains that are worth working for, as shares of the error allowed.
-_LEAST_MOVE, _LEAST_OFFER = 1e-5, 5e-4
+_LEAST_MOVE, _LEAST_OFFER = 3e-6, 5e-3
 _MOST_PASSES = 60
 # Nearly parallel rows make the last digit slow, so a strict solve then eases off with each pass.
 _STRICT_PASSES, _EASING = 8, 0.8
 _MOST_WORK = 1e7  # about a second; a bound may take twice that
 _WORK_A_PASS, _WORK_A_RULE = 10_000, 6
 _WORK_A_CLEARED_ROW, _WORK_A_HELD_RULE = 100, 5
-_IDLE_PASSES = 2  # without flow, after which an arc is dropped
+_IDLE_PASSES = 1  # without flow, after which an arc is dropped
 _PASSES_A_SURVEY = 3  # in between, only the units that last gained are asked
 _LINES_AT_ONCE = 3  # to watch in each period; relieving the worst often relieves the others
 # These are in typical prices.
@@ -131,9 +131,8 @@ class Descent:
         return float(objective), error
 
     def _count_supply(self) -> None:
-        mixture, sites = self._flows.mixture, len(self._coupling.problem.load_share)
-        self.supply_mw = self._fleet.supply_mw(mixture.output_mw, mixture.reserve_mw, sites)
-        self._costs = mixture.cost.sum(axis=1)
+        sites = len(self._coupling.problem.load_share)
+        self.supply_mw, self._costs = self._flows.totals(self._fleet.bus, sites)
 
     def _allowed(self, coupling: Coupling) -> float:
         """A few scarce hours, with their vast prices and weights, must not excuse the others."""
@@ -149,12 +148,8 @@ class Descent:
 
     def _offer_schedules(self, coupling: Coupling, masks: Masks, asked: Bools) -> float:
         """Return a lower bound on the value of these units, at the coupling's duals."""
-        fleet, now, prices = (
-            self._fleet,
-            self._flows.mixture,
-            coupling.prices(coupling.vertex.duals),
-        )
-        known = prices.values(fleet.bus, self._costs, now.output_mw, now.reserve_mw)
+        fleet, prices = self._fleet, coupling.prices(coupling.vertex.duals)
+        known = self._costs - self._flows.earnings(fleet.bus, prices, asked)
         known -= _ROUNDING * self._price
         found, values = cheapest_schedules(fleet, prices, masks, np.where(asked, known, -np.inf))
         self._flows.add(fleet, found)

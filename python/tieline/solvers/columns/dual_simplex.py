@@ -23,7 +23,9 @@ from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sparse import Indices, Sparse
 
 _MOST_PIVOTS_A_ROW = 20
-_MOST_UPDATES = 100
+# The factors are renewed between these counts, once the updates have so many entries for each row.
+_LEAST_UPDATES, _MOST_UPDATES, _UPDATES_A_ROW = 100, 512, 3
+_BLOCK = np.uint64(16)
 _ROUNDING = 1e-13
 _FEASIBLE = 1e-9  # a variable may leave its segment by this much of its range, counted as 1 to 100
 _MOST_RESIDUAL = 1e-4
@@ -71,8 +73,11 @@ class _Rows(NamedTuple):
     """The basic variables, side by side, and working space."""
 
     metric: Floats
-    is_suspect: Bools  # of lying outside its segment
-    suspects: Ints  # those rows; the last element counts them
+    steepest: Floats  # [block of rows]: its steepest edge, squared
+    steepest_row: Ints
+    stale: _Marks  # the blocks for which that must be found again
+    updated_by: _Marks  # [row, word]: the updates that have an entry in it
+    due: _Marks  # the updates that have yet to act on `inverse`
     listed: Indices  # where a vector is not zero; the last element counts them
     value: Floats
     lower: Floats
@@ -84,10 +89,13 @@ class _Rows(NamedTuple):
 
     @classmethod
     def sized(cls, metric: Floats) -> Self:
-        size = len(metric)
+        size, blocks, words = len(metric), len(metric) // int(_BLOCK) + 1, _MOST_UPDATES // 64
         lists = (
-            np.empty(size, np.bool_),
-            np.empty(size + 2, np.int64),
+            np.zeros(blocks),
+            np.empty(blocks, np.int64),
+            np.zeros(blocks // 64 + 1, np.uint64),
+            np.zeros((size, words), np.uint64),
+            np.zeros(words, np.uint64),
             np.empty(size + 2, np.uint32),
         )
         return cls._make([metric, *lists, *np.empty((5, size)), *map(_Vector.sized, (size, size))])
@@ -199,7 +207,7 @@ def _iterate(
     """Pivot while the factors are fresh enough. Say if that reached an optimum, and count."""
     updates.size[0] = updates.start[0] = 0
     row, pivots, size = 0, 0, len(by_row.value)
-    while pivots < 4 * _MOST_UPDATES:
+    while pivots < 4 * max(_LEAST_UPDATES, updates.size[0]):
         row = _choose_row(factors, updates, by_row)
         if row < 0:
             break
@@ -218,8 +226,11 @@ def _iterate(
             columns, factors, updates, segments, variables, by_row, search, row, moving, passed
         )
         used = updates.size[0]
-        if not is_sound or used == _MOST_UPDATES or updates.start[used] + size > len(updates.value):
+        is_full = used == _MOST_UPDATES or updates.start[used] + size > len(updates.value)
+        is_slow = used >= _LEAST_UPDATES and updates.start[used] > _UPDATES_A_ROW * size
+        if is_full or is_slow or not is_sound:
             break
+    _forget(updates, by_row.updated_by)
     _clear(factors, by_row.inverse)  # while the marks still fit the factors
     _clear(factors, by_row.column)
     for i in range(size):
@@ -276,8 +287,7 @@ def _find_values(
     for i, j in enumerate(factors.variable):
         _enter(segments, variables, by_row, j, i, segments.at[j])
         by_row.value[i], by_row.weight[i] = rhs[i], variables.weight[j]
-        by_row.is_suspect[i], by_row.suspects[i] = True, i
-    by_row.suspects[-1] = len(rhs)
+        _mark(by_row.stale, np.uint64(i) // _BLOCK)
     for j in range(len(variables.basic)):
         if not variables.basic[j] and variables.value[j] != 0:
             for e in range(columns.start[j], columns.start[j + 1]):
@@ -314,13 +324,13 @@ def _choose_row(factors: Factors, updates: Etas, by_row: _Rows) -> int:
     """
     weight = by_row.weight
     while True:
-        row = _steepest_suspect(by_row)
+        row = _steepest(by_row)
         if row < 0:
             return row
         inverse = by_row.inverse
+        _mark(by_row.stale, np.uint64(row) // _BLOCK)
         _clear(factors, inverse)
-        _add(factors, inverse, row, 1.0)
-        _solve_transposed(factors, updates, inverse)
+        _solve_transposed(factors, updates, by_row, row)
         assumed, norm = weight[row], 0.0
         for i in by_row.listed[: _list_nonzeros(factors, inverse, by_row.listed)]:
             norm += by_row.metric[i] * inverse.value[i] ** 2
@@ -330,29 +340,37 @@ def _choose_row(factors: Factors, updates: Etas, by_row: _Rows) -> int:
 
 
 @helper
-def _steepest_suspect(by_row: _Rows) -> int:
-    """Clear the suspects that lie on their segments, and return the worst of the rest, or -1."""
-    row, steepest, count = -1, 0.0, 0
-    for i in by_row.suspects[: by_row.suspects[-1]]:
+def _steepest(by_row: _Rows) -> int:
+    """Return the row that lies furthest outside its segment for its weight, or -1."""
+    best, steepest = -1, 0.0
+    for word in range(len(by_row.stale)):
+        while by_row.stale[word]:
+            block = _lowest_mark(word, by_row.stale[word])
+            by_row.stale[word] &= by_row.stale[word] - _BIT
+            by_row.steepest[block], by_row.steepest_row[block] = _steepest_in(by_row, block)
+    for place, slope in enumerate(by_row.steepest):
+        if slope > steepest:
+            best, steepest = by_row.steepest_row[place], slope
+    return best
+
+
+@helper
+def _steepest_in(by_row: _Rows, block: np.uint64) -> tuple[float, np.uint64]:
+    row, steepest = block * _BLOCK, 0.0
+    for i in range(row, min(row + _BLOCK, np.uint64(len(by_row.value)))):
         miss = max(by_row.value[i] - by_row.upper[i], by_row.lower[i] - by_row.value[i], 0.0)
-        by_row.suspects[count], by_row.is_suspect[i] = i, miss > 0
-        count += miss > 0
         if miss * miss > steepest * by_row.weight[i]:
-            row, steepest = i, miss * miss / by_row.weight[i]
-    by_row.suspects[-1] = count
-    return row
+            row, steepest = np.uint64(i), miss * miss / by_row.weight[i]
+    return steepest, row
 
 
 @helper
 def _move_values(factors: Factors, by_row: _Rows, multiple: float) -> int:
     """Take a multiple of the column from the basic values. Count the rows, which are listed."""
-    moved, count = _list_nonzeros(factors, by_row.column, by_row.listed), by_row.suspects[-1]
+    moved = _list_nonzeros(factors, by_row.column, by_row.listed)
     for i in by_row.listed[:moved]:
         by_row.value[i] -= multiple * by_row.column.value[i]
-        by_row.suspects[count] = i
-        count += not by_row.is_suspect[i]
-        by_row.is_suspect[i] = True
-    by_row.suspects[-1] = count
+        _mark(by_row.stale, i // _BLOCK)
     return moved
 
 
@@ -476,9 +494,11 @@ def _exchange(factors: Factors, updates: Etas, by_row: _Rows, row: int, change: 
         ratio = column[i] * scale
         weight[i] = max(weight[i] + ratio * (ratio * weight[row] - 2 * overlap[i]), _LEAST_WEIGHT)
         updates.target[end], updates.value[end] = i, column[i]
+        _mark(by_row.updated_by[i], step)
         end += 1
     weight[row] = max(weight[row] * scale**2, _LEAST_WEIGHT)
     updates.row[step], updates.scale[step] = row, scale
+    _mark(by_row.updated_by[row], step)
     updates.start[step + 1], updates.size[0] = end, step + 1
 
 
@@ -500,16 +520,34 @@ def _solve(factors: Factors, updates: Etas, vector: _Vector) -> None:
 
 
 @summing_helper
-def _solve_transposed(factors: Factors, updates: Etas, vector: _Vector) -> None:
-    for step in range(updates.size[0] - 1, -1, -1):
-        row = updates.row[step]
-        total = vector.value[row]
-        for e in range(updates.start[step], updates.start[step + 1]):
-            total -= updates.value[e] * vector.value[updates.target[e]]
-        vector.value[row] = 0.0
-        if total != 0:
-            _add(factors, vector, row, total * updates.scale[step])
+def _solve_transposed(factors: Factors, updates: Etas, by_row: _Rows, unit_row: int) -> None:
+    """Find a row of the inverse. Most updates are of other periods, and leave it alone."""
+    vector, due = by_row.inverse, by_row.due
+    _add(factors, vector, unit_row, 1.0)
+    for word in range(len(due)):
+        due[word] = by_row.updated_by[unit_row, word]
+    for word in range(len(due) - 1, -1, -1):
+        while due[word]:
+            step = _highest_mark(word, due[word])
+            row = updates.row[step]
+            total = vector.value[row]
+            for e in range(updates.start[step], updates.start[step + _BIT]):
+                total -= updates.value[e] * vector.value[updates.target[e]]
+            vector.value[row] = 0.0
+            if total != 0:
+                _add(factors, vector, row, total * updates.scale[step])
+                for earlier in range(word + 1):
+                    due[earlier] |= by_row.updated_by[row, earlier]
+            due[word] &= _bit(step) - _BIT
     _apply_marked(factors, factors.transposed, vector)
+
+
+@helper
+def _forget(updates: Etas, updated_by: _Marks) -> None:
+    for step in range(updates.size[0]):
+        updated_by[updates.row[step], step // 64] = 0
+        for e in range(updates.start[step], updates.start[step + 1]):
+            updated_by[updates.target[e], step // 64] = 0
 
 
 @helper
@@ -525,7 +563,7 @@ def _apply_marked(factors: Factors, etas: Etas, vector: _Vector) -> None:
     for word in range(len(marks) - 1, -1, -1):
         done = np.uint64(0)
         while marks[word] != done:
-            rank = np.uint64(64 * word + 63 - np.int64(leading_zeros(marks[word] ^ done)))
+            rank = _highest_mark(word, marks[word] ^ done)
             _apply_step(factors, etas, last - rank, vector)
             done |= _bit(rank)
 
@@ -574,7 +612,7 @@ def _clear(factors: Factors, vector: _Vector) -> None:
 
 
 @helper
-def _mark(marks: _Marks, number: int) -> None:
+def _mark(marks: _Marks, number: int | np.uint64) -> None:
     marks[np.uint64(number) // np.uint64(64)] |= _bit(np.uint64(number))
 
 
@@ -586,6 +624,11 @@ def _bit(number: np.uint64) -> np.uint64:
 @helper
 def _lowest_mark(word: int, bits: np.uint64) -> np.uint64:
     return np.uint64(64 * word) + np.uint64(trailing_zeros(bits))
+
+
+@helper
+def _highest_mark(word: int, bits: np.uint64) -> np.uint64:
+    return np.uint64(64 * word + 63 - np.int64(leading_zeros(bits)))
 
 
 @helper

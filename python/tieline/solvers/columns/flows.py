@@ -10,10 +10,10 @@ from typing import Any, NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from tieline.common.arrays import Bools, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.arcs import Arcs, cut_into_arcs
-from tieline.solvers.columns.compiled import compiled, helper
-from tieline.solvers.columns.fleet import Fleet, Schedules
+from tieline.solvers.columns.compiled import compiled, helper, vectorised
+from tieline.solvers.columns.fleet import Fleet, Prices, Schedules
 from tieline.solvers.columns.mixture import Mixture
 from tieline.solvers.columns.sparse import Indices
 
@@ -64,6 +64,7 @@ class Flows:
         # [unit, period and one more]: the states before and after each cell that is no fork
         self.states = np.empty((units, periods + 1), np.int64)
         self.forks, self._periods = Packed.sized(0, 0), periods
+        self._may_run = np.zeros(units, np.bool_)  # Most of a fleet never does, and adds nothing.
 
     @property
     def size(self) -> int:
@@ -77,6 +78,7 @@ class Flows:
             table[units] = getattr(given, name).reshape(shape)
         self.states[units, 0] = given.tail[:: self._periods]
         self.states[units, 1:] = given.head.reshape(shape)
+        self._may_run[units] = schedules.on.any(axis=1)
         stays = np.ones(len(self.states), np.bool_)
         stays[units] = False
         self.forks = self.forks.only(stays[self.forks.cell // self._periods])
@@ -85,14 +87,27 @@ class Flows:
         twin = copy(self)
         twin.mixture, twin.states = Mixture._make(map(np.copy, self.mixture)), self.states.copy()
         twin.forks = self.forks.only(np.ones(len(self.forks.cell), np.bool_))
+        twin._may_run = self._may_run.copy()
         return twin
 
     def add(self, fleet: Fleet, schedules: Schedules) -> None:
         """Open the way for at most one schedule of each unit. They must be in the units' order."""
         old, cells = self.forks, schedules.on.size
         new = Packed.sized(len(old.cell) + cells, len(old.arcs) + 2 * cells)
-        offered = cut_into_arcs(fleet, schedules)
+        offered, self._may_run[schedules.unit] = cut_into_arcs(fleet, schedules), True
         self.forks = new.first(_add(old, self.mixture, self.states, schedules.unit, offered, new))
+
+    def totals(self, bus: Ints, sites: int) -> tuple[Floats, Floats]:
+        """Return the mixture's supply to a Coupling, and each unit's cost."""
+        supply_mw, costs = np.zeros((sites + 1, self._periods)), np.zeros(len(bus))
+        _add_up(self.mixture, np.flatnonzero(self._may_run), bus, supply_mw, costs)
+        return supply_mw.ravel(), costs
+
+    def earnings(self, bus: Ints, prices: Prices, wanted: Bools) -> Floats:
+        """Return those of the wanted units, and zero for the others."""
+        earnings = np.zeros(len(bus))
+        _earn(self.mixture, np.flatnonzero(self._may_run & wanted), bus, prices, earnings)
+        return earnings
 
     def crowded(self) -> Bools:
         """Mark the units that have no room for another schedule."""
@@ -104,6 +119,27 @@ class Flows:
     def follow(self, idle_passes: int) -> None:
         """Bring the mixture up to date, and drop arcs that have had no flow for longer."""
         self.forks = self.forks.first(_follow(self.forks, self.mixture, self.states, idle_passes))
+
+
+@vectorised
+def _add_up(mixture: Mixture, units: Ints, bus: Ints, supply_mw: Floats, costs: Floats) -> None:
+    for u in units:
+        at_site_mw, reserve_mw, cost = supply_mw[bus[u]], supply_mw[-1], 0.0
+        for t in range(len(reserve_mw)):
+            at_site_mw[t] += mixture.output_mw[u, t]
+            reserve_mw[t] += mixture.reserve_mw[u, t]
+            cost += mixture.cost[u, t]
+        costs[u] = cost
+
+
+@vectorised
+def _earn(mixture: Mixture, units: Ints, bus: Ints, prices: Prices, earnings: Floats) -> None:
+    for u in units:
+        energy, total = prices.energy[bus[u]], 0.0
+        for t in range(len(energy)):
+            total += energy[t] * mixture.output_mw[u, t]
+            total += prices.reserve[t] * mixture.reserve_mw[u, t]
+        earnings[u] = total
 
 
 @compiled

@@ -149,9 +149,10 @@ def _transpose(
 
 @compiled
 def _multiply(start: Indices, row: Indices, value: Floats, vector: Floats, product: Floats) -> None:
-    for j in range(len(start) - 1):
-        for e in range(start[j], start[j + 1]):
-            product[row[e]] += value[e] * vector[j]
+    for j, multiple in enumerate(vector[: len(start) - 1]):
+        if multiple != 0:
+            for e in range(start[j], start[j + 1]):
+                product[row[e]] += value[e] * multiple
 
 
 @compiled
@@ -159,8 +160,10 @@ def _multiply_transposed(
     start: Indices, row: Indices, value: Floats, vector: Floats, product: Floats
 ) -> None:
     for j in range(len(start) - 1):
+        total = 0.0
         for e in range(start[j], start[j + 1]):
-            product[j] += value[e] * vector[row[e]]
+            total += value[e] * vector[row[e]]
+        product[j] = total
 
 
 @compiled

@@ -45,17 +45,17 @@ def cheapest_schedules(
     """
     if np.isnan(cutoffs).any() or not all(np.isfinite(each).all() for each in prices):
         raise SolverError("a numerical failure has left the units without finite prices")
-    shape = masks.may_be_on.shape
+    shape = np.count_nonzero(cutoffs > -np.inf), masks.may_be_on.shape[1]
     on, output_mw, reserve_mw = np.empty(shape, np.bool_), np.empty(shape), np.empty(shape)
     values = cutoffs.copy()
     scratch = _scratch(shape[1], fleet.curve.shape[1], get_ident())
     _schedule_fleet(fleet, prices, masks, scratch, values, on, output_mw, reserve_mw)
     better = np.flatnonzero(values < cutoffs)
-    output_mw, reserve_mw = output_mw[better], reserve_mw[better]
+    on, output_mw, reserve_mw = (table[: len(better)] for table in (on, output_mw, reserve_mw))
     cost = values[better] - prices.values(
         fleet.bus[better], np.zeros(len(better)), output_mw, reserve_mw
     )
-    return Schedules(better, on[better], output_mw, reserve_mw, cost), values
+    return Schedules(better, on, output_mw, reserve_mw, cost), values
 
 
 def any_schedules(fleet: Fleet, prices: Prices, masks: Masks, wanted: Bools) -> Schedules:
@@ -160,7 +160,8 @@ def _schedule_fleet(
     output_mw: Floats,
     reserve_mw: Floats,
 ) -> None:
-    """Lower `values` from the cutoffs, and fill in the schedules that do so."""
+    """Lower `values` from the cutoffs, and list the schedules that do so."""
+    row = 0
     for u in range(len(values)):
         if values[u] == -np.inf:
             continue
@@ -192,11 +193,12 @@ def _schedule_fleet(
         if value < values[u]:
             values[u] = value
             for t in range(on.shape[1]):
-                on[u, t], output_mw[u, t], reserve_mw[u, t] = False, 0.0, 0.0
+                on[row, t], output_mw[row, t], reserve_mw[row, t] = False, 0.0, 0.0
             while stop > 0:
                 start = scratch.start_of[stop]
-                _trace_spell(unit, start, stop, scratch, on[u], output_mw[u], reserve_mw[u])
+                _trace_spell(unit, start, stop, scratch, on[row], output_mw[row], reserve_mw[row])
                 stop = BEFORE if start == BEFORE else scratch.stop_before[start]
+            row += 1
 
 
 @helper
