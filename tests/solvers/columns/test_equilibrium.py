@@ -7,7 +7,7 @@ import pytest
 from tieline.solvers.columns import ColumnRelaxation, descent
 from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.columns.fleet import Prices
-from tieline.solvers.columns.flows import MOST_ARCS
+from tieline.solvers.columns.flows import MOST_ARCS, Packed
 from tieline.solvers.columns.reach import least_exports
 from tieline.solvers.columns.unit_dp import any_schedules
 from tieline.solvers.money import typical_price
@@ -85,6 +85,17 @@ def test_a_schedule_on_offer_is_withdrawn_when_fixings_forbid_it(seed, monkeypat
     assert (solver.solve(terms, fixings).on == fixings).all()
 
 
+def fill_every_cell(flows):
+    """Share each cell's flow among as many copies of its arc as it has room for."""
+    cells = flows.mixture.on.size
+    flows.forks = forks = Packed.sized(cells, cells * MOST_ARCS)
+    forks.cell[:], forks.first_arc[:] = np.arange(cells), MOST_ARCS * np.arange(cells + 1)
+    forks.arcs["flow"], forks.labels["idle"] = 1 / MOST_ARCS, 0
+    ends = {"tail": flows.states[:, :-1], "head": flows.states[:, 1:]}
+    for name, table in (flows.mixture._asdict() | ends).items():
+        (forks.labels if name in (*ends, "on") else forks.arcs)[name] = table.repeat(MOST_ARCS)
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_a_unit_whose_cells_are_full_still_finds_better_schedules(seed):
     problem, solver, terms, free = case(seed)
@@ -92,8 +103,7 @@ def test_a_unit_whose_cells_are_full_still_finds_better_schedules(seed):
     flows, wanted = solver._flows, np.ones(len(free), bool)
     nothing = Prices(np.zeros((len(problem.load_share), problem.periods)), 0 * problem.demand_mw)
     flows.replace(solver._fleet, any_schedules(solver._fleet, nothing, solver._masks, wanted))
-    flows.arcs[:], flows.counts[:] = flows.arcs[:, :1], MOST_ARCS
-    flows.arcs["flow"] = 1 / MOST_ARCS
+    fill_every_cell(flows)
     expected = ColumnRelaxation(problem).solve(terms, free)
     found = solver.solve(terms, free, strictness=100)
     assert found.objective == pytest.approx(expected.objective, abs=1e-3 * expected.cost)

@@ -165,7 +165,7 @@ def _descend(
             for run in range(len(forks.first_fork) - 1):
                 if turns.runs[run] > sweep:
                     continue
-                first, stop = np.int64(forks.first_fork[run]), np.int64(forks.first_fork[run + 1])
+                first, stop = forks.first_fork[run], forks.first_fork[run + 1]
                 _find_paths(feed, rows, forks, periods, first, stop)
                 if not _move_flows(feed, variables, rows, forks, periods, first, stop, column):
                     turns.runs[run] = sweep + 1 + pause

@@ -75,7 +75,7 @@ class Descent:
         if is_warm and has_weights and strictness == 1 and self._coupling.problem.has_many_stores:
             most_work /= 2  # All areas would wait, and the next round goes on from here.
         for passes in count(1):
-            objective, error = self._balance(masks, _LEAST_MOVE * allowed)
+            objective, error = self._balance(masks, allowed)
             if passes > _STRICT_PASSES and strictness > 1:
                 strictness *= _EASING
             allowed = self._allowed(self._coupling) / strictness
@@ -105,7 +105,7 @@ class Descent:
         if coupling.holds_components:
             coupling.release_components()
 
-    def _balance(self, masks: Masks, least_gain: float) -> tuple[float, float]:
+    def _balance(self, masks: Masks, allowed: float) -> tuple[float, float]:
         """Return an estimate of the objective, and of the error that is due to the rows."""
         coupling, stiffness = self._coupling, self._stiffness
         if self._is_crowded.any():  # Such a unit would stall for good, so it begins afresh.
@@ -114,6 +114,7 @@ class Descent:
                 self._fleet, any_schedules(self._fleet, prices, masks, self._is_crowded)
             )
             self._count_supply()
+        least_gain = _LEAST_MOVE * allowed
         lack_mw, turnover_mw = balance(
             coupling, self._flows, self._fleet.bus, self.supply_mw, stiffness.by_row(), least_gain
         )
@@ -124,7 +125,7 @@ class Descent:
         self._count_supply()
         seen, error = coupling.cost(), stiffness.error(lack_mw, turnover_mw)
         objective = self._costs.sum() + seen + lack_mw @ coupling.vertex.duals
-        stiffness.adapt(lack_mw, turnover_mw)
+        stiffness.adapt(lack_mw, turnover_mw, allowed + self._gains.sum())
         if coupling.watch_overloads(self.supply_mw, _LINES_AT_ONCE):
             unseen_mw = (coupling.cost() - seen) / self._terms.shortfall_price
             error += _UNSEEN_PRICE * self._price * self._dearness.max() * unseen_mw

@@ -26,7 +26,7 @@ _ONE = np.uint64(1)
 class Forks(NamedTuple):
     """A *run* is one unit's consecutive forks. Each list of firsts has one more at its end."""
 
-    first_fork: Indices  # [run]
+    first_fork: Ints  # [run]
     first_state: Indices  # [fork]: of those from which its arcs leave
     place: Indices  # in a flat [site, period]
     period: Indices
@@ -41,7 +41,8 @@ class Forks(NamedTuple):
         packed = flows.forks
         states = np.empty(_FIRST_STATE + len(packed.arcs), _STATE)
         states[:_FIRST_STATE] = _FIRST_STATES
-        by_fork = np.empty((4, len(packed.cell) + 1), np.uint32)
+        size = len(packed.cell) + 1
+        by_fork = np.empty(size, np.int64), *np.empty((3, size), np.uint32)
         room = np.empty(len(packed.arcs), np.bool_), states, np.empty(len(states), np.int64)
         forks = cls._make([*by_fork, packed.first_arc, packed.arcs, *room])
         runs = _connect(packed, flows.states, bus, forks)

@@ -13,7 +13,8 @@ _OF_NET_WEIGHT = 0.5
 _UNANSWERED_SHARE = 0.02  # of its price: the error of a MW that is lacking while nothing moves
 _LEAST_METRIC = 1e-4
 # A row is stuck if over the first share of its lack stays, and that exceeds the second share of its
-# turnover. If it lacks less than the third, it only slows the trade among the units.
+# turnover, or costs that share of all other error. If it lacks less than the third share of its
+# turnover, it only slows the trade among the units.
 _STAYING_SHARE, _STUCK_SHARE, _BUSY_SHARE = 0.5, 0.3, 0.05
 _STIFFER, _SOFTER = 2.2, 0.75
 _FACTORS = 0.03, 1e5
@@ -70,18 +71,22 @@ class Stiffness:
         """Estimate what it would cost, beyond the duals, to supply what the rows lack."""
         unanswered_mw = np.maximum(np.abs(lack_mw) - turnover_mw, 0)
         prices = self._price + np.abs(self._coupling.vertex.duals)
-        of_exports = self._net_weights @ lack_mw[: len(self._net_weights)] ** 2
-        return float(
-            self.by_row() @ lack_mw**2 + of_exports + _UNANSWERED_SHARE * unanswered_mw @ prices
-        )
+        return float(self._costs(lack_mw).sum() + _UNANSWERED_SHARE * unanswered_mw @ prices)
 
-    def adapt(self, lack_mw: Floats, turnover_mw: Floats) -> None:
+    def adapt(self, lack_mw: Floats, turnover_mw: Floats, other_error: float) -> None:
+        """`other_error` is what the solve would have to wait for if the rows lacked nothing."""
         trend, size_mw = lack_mw * self._lack_mw, np.abs(lack_mw)
         stays = trend > _STAYING_SHARE * self._lack_mw**2
-        is_stuck = stays & (size_mw > _STUCK_SHARE * turnover_mw + _ROUNDING_MW)
+        is_idle = size_mw > _STUCK_SHARE * turnover_mw + _ROUNDING_MW
+        is_stuck = stays & (is_idle | (self._costs(lack_mw) > _STUCK_SHARE * other_error))
         hinders = (trend < 0) | (size_mw < _BUSY_SHARE * turnover_mw)
         change = np.where(is_stuck, _STIFFER, np.where(hinders, _SOFTER, 1))
         self._factor, self._lack_mw = np.clip(self._factor * change, *_FACTORS), lack_mw
         # A store's rows hinder no trade. If they soften, its level and output swing without end.
         rules = self._factor[self._coupling.rules]
         np.maximum(rules, 1, out=rules)
+
+    def _costs(self, lack_mw: Floats) -> Floats:
+        slopes = self.by_row()
+        slopes[: len(self._net_weights)] += self._net_weights
+        return slopes * lack_mw**2

@@ -51,11 +51,11 @@ def cheapest_schedules(
     scratch = _scratch(shape[1], fleet.curve.shape[1], get_ident())
     _schedule_fleet(fleet, prices, masks, scratch, values, on, output_mw, reserve_mw)
     better = np.flatnonzero(values < cutoffs)
-    on, output_mw, reserve_mw = (table[: len(better)] for table in (on, output_mw, reserve_mw))
+    output_mw, reserve_mw = output_mw[: len(better)], reserve_mw[: len(better)]
     cost = values[better] - prices.values(
         fleet.bus[better], np.zeros(len(better)), output_mw, reserve_mw
     )
-    return Schedules(better, on, output_mw, reserve_mw, cost), values
+    return Schedules(better, on[: len(better)], output_mw, reserve_mw, cost), values
 
 
 def any_schedules(fleet: Fleet, prices: Prices, masks: Masks, wanted: Bools) -> Schedules:
