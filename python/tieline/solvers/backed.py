@@ -120,13 +120,17 @@ class BackedDispatcher:
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
         """Moves are slow to find the optimum of free units from afar. But they do well near
-        a plan, as when it is to meet its targets."""
+        a plan, as when it is to meet its targets. With many stores a dispatch takes several times
+        as long as a rough solve, and so is left for plans."""
         is_open = (fixings == FREE).any()
         is_large = len(self._problem.load_share) >= _LARGE_NETWORK_BUSES
         strictness = _STRICTNESS_THERE if is_large else _STRICTNESS
         try:
             by_moves = terms.pin_prices.any() or terms.exact_prices
-            if self._rough and is_open and (self._problem.has_many_stores or not by_moves):
+            is_rough = is_open and not by_moves
+            if self._problem.has_many_stores:
+                is_rough = is_open or terms.may_be_rough
+            if self._rough and is_rough:
                 solution = self._rough.solve(terms, fixings, strictness)
                 self._fast.origin = self._rough.last_coupling
                 return solution

@@ -60,6 +60,8 @@ class Terms:
     # A square is a kink out to its first breakpoint, which blurs the prices by the weight times
     # that. So a solver may bring the breakpoint nearer by this factor, at the cost of more of them.
     fineness: float = 1
+    # The answer only guides the negotiation, so even an integral one need not be a plan.
+    may_be_rough: bool = False
 
     def price_without_costs(self) -> float:
         """The scale of money of an area that has no costs of its own.

@@ -163,6 +163,7 @@ class Tasks:
         if task.fix.HasField("descent") and isinstance(self._engine, BuiltinEngine):
             optimum = self._engine.descend(terms, state.on, task.fix)
             return _descended(task, state, optimum)
+        terms = replace(terms, may_be_rough=True)
         fixings = _released(state, task.fix) if task.fix.release else state.fixings
         if task.fix.reverse:
             fixings = self._engine.reverse(terms, fixings, state.on, task.fix.seed)
@@ -193,7 +194,7 @@ class Tasks:
         return alternative(task, replace(state, on=found.on) if found else state, found)
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
-        terms = self._terms.quadratic(task, task.settle.terms)
+        terms = replace(self._terms.quadratic(task, task.settle.terms), may_be_rough=True)
         converged = state.bound_multipliers if task.settle.stalled else None
         optimum = self._engine.settle(terms, state.on, converged)
         return solved(_after(state, optimum), _answer(optimum))
