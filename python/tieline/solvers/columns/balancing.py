@@ -22,7 +22,7 @@ from tieline.solvers.columns.sparse import Indices, Sparse
 _STEPS, _SWEEPS = 5, 2  # of the method of multipliers, and over all variables in each of those
 _PAUSE = 3  # the sweeps that leave out what has just had nothing to gain, as most has
 _GRAIN = 2.0**-30  # flows are multiples of this, so that their sums are exact
-_NONE = -1
+_NONE, _NEVER = -1, 255
 _NO_GAIN = 1e-12
 _LEAST_SOURCE_GAIN = 0.1  # of the least for a unit, since stores have far more moves to make
 _NEWTON_STEPS = 4  # for a chain; each may put more of it on a bound, or release some
@@ -83,7 +83,7 @@ class _Chains(NamedTuple):
 class _Turns(NamedTuple):
     """The next sweep in which each is to be tried."""
 
-    sources: NDArray[np.uint8]
+    variables: NDArray[np.uint8]
     chains: NDArray[np.uint8]
     runs: NDArray[np.uint8]
 
@@ -118,6 +118,7 @@ def balance(
     turns = _Turns._make(
         np.zeros(len(each), np.uint8) for each in (values, chains.first, forks.first_fork)
     )
+    turns.variables[levels] = _NEVER  # They follow their rows.
     _descend(*matrices, variables, rows, chains, forks, column, turns, _STEPS, _SWEEPS, _PAUSE)
     coupling.move_to(Vertex(values, vertex.basic, rows.dual))
     return values[levels] - each["supply_mw"], each["turnover_mw"].copy()
@@ -140,35 +141,27 @@ def _descend(
     periods = len(chains.step)
     for step in range(steps + 1):
         for i in range(len(rows.dual)):
-            if 0 < step < steps:
+            if not 0 < step < steps:
+                _follow_supply(variables, rows, i)
+            elif rows.centre[i] != rows.dual[i]:
                 rows.centre[i] = rows.dual[i]
-            _follow_supply(variables, rows, i)
+                _follow_supply(variables, rows, i)
         for sweep in range(step * sweeps, min(step + 1, steps) * sweeps):
+            later = sweep + 1 + pause
             for j in range(len(variables.value)):
-                is_source = not 0 <= j - rows.first_level < len(rows.dual)
-                if (
-                    is_source
-                    and turns.sources[j] <= sweep
-                    and not _move_source(matrix, variables, rows, j)
+                if turns.variables[j] <= sweep and not _move_source(matrix, variables, rows, j):
+                    turns.variables[j] = later
+            for c, j in enumerate(chains.first):
+                if turns.chains[c] <= sweep and not _step(
+                    matrix, variables, rows, j, chains, column
                 ):
-                    turns.sources[j] = sweep + 1 + pause
-            for chain, j in enumerate(chains.first):
-                if turns.chains[chain] <= sweep:
-                    turns.chains[chain] = sweep + 1 + pause
-                    if _model_chain(matrix, variables, rows, j, chains):
-                        _solve_chain(chains)
-                        if (
-                            _move_chain(matrix, variables, rows, j, chains.step, column)
-                            > _LEAST_SOURCE_GAIN * rows.least_gain
-                        ):
-                            turns.chains[chain] = 0
+                    turns.chains[c] = later
             for run in range(len(forks.first_fork) - 1):
-                if turns.runs[run] > sweep:
-                    continue
-                first, stop = forks.first_fork[run], forks.first_fork[run + 1]
-                _find_paths(feed, rows, forks, periods, first, stop)
-                if not _move_flows(feed, variables, rows, forks, periods, first, stop, column):
-                    turns.runs[run] = sweep + 1 + pause
+                if turns.runs[run] <= sweep:
+                    first, stop = forks.first_fork[run], forks.first_fork[run + 1]
+                    _find_paths(feed, rows, forks, periods, first, stop)
+                    if not _move_flows(feed, variables, rows, forks, periods, first, stop, column):
+                        turns.runs[run] = later
 
 
 @helper
@@ -259,6 +252,18 @@ def _move_source(matrix: Sparse, variables: _Variables, rows: _Rows, j: int) -> 
 
 
 @helper
+def _step(
+    matrix: Sparse, variables: _Variables, rows: _Rows, first: int, chain: _Chains, column: _Column
+) -> bool:
+    """Take a Newton step on a chain. Return whether it gained anything."""
+    if not _model_chain(matrix, variables, rows, first, chain):
+        return False
+    _solve_chain(chain)
+    gain = _move_chain(matrix, variables, rows, first, chain.step, column)
+    return gain > _LEAST_SOURCE_GAIN * rows.least_gain
+
+
+@helper
 def _model_chain(
     matrix: Sparse, variables: _Variables, rows: _Rows, first: int, chain: _Chains
 ) -> bool:
@@ -335,7 +340,8 @@ def _choose_held(chain: _Chains) -> bool:
 def _move_chain(
     matrix: Sparse, variables: _Variables, rows: _Rows, first: int, step: Floats, column: _Column
 ) -> float:
-    """Take as much of each stretch of a step as pays, now that slack rows may come to bind."""
+    """Take as much of each stretch of a step as pays, now that slack rows may come to bind.
+    Return about what that gains."""
     since, size, gain, gained = 0, 0, 0.0, 0.0
     for t in range(len(step) + 1):
         j = first + t

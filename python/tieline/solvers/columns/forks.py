@@ -24,7 +24,8 @@ _ONE = np.uint64(1)
 
 
 class Forks(NamedTuple):
-    """A *run* is one unit's consecutive forks. Each list of firsts has one more at its end."""
+    """A *run* is one unit's consecutive forks, up to a state that all its ways pass through. Each
+    list of firsts has one more at its end."""
 
     first_fork: Ints  # [run]
     first_state: Indices  # [fork]: of those from which its arcs leave
@@ -60,17 +61,19 @@ def _connect(packed: Packed, ways: Ints, bus: Ints, forks: Forks) -> int:
     for fork, cell in enumerate(packed.cell):
         while cell >= (u + 1) * periods:
             u += 1
-        t = cell - u * periods
+        t, after = cell - u * periods, np.uint64(fork + 1)
         forks.place[fork], forks.period[fork] = bus[u] * periods + t, t
         forks.first_fork[runs], runs = fork, runs + (not goes_on)
-        is_inner = t + 1 < periods
-        goes_on = is_inner and fork + 1 < count and packed.cell[fork + 1] == cell + 1
+        is_inner, goes_on, way = t + 1 < periods, False, ways[u, t + 1]
+        if is_inner and fork + 1 < count and packed.cell[after] == cell + 1:
+            way = forks.names[forks.first_state[after]]
+            goes_on = forks.first_state[after + _ONE] - forks.first_state[after] > 1
         for k in range(packed.first_arc[fork], packed.first_arc[fork + 1]):
             name = packed.labels[k].head
             if goes_on:
-                forks.arcs[k].head = _state_named(forks, np.uint64(fork + 1), name)
+                forks.arcs[k].head = _state_named(forks, after, name)
             else:
-                forks.arcs[k].head = WRONG_END if is_inner and name != ways[u, t + 1] else END
+                forks.arcs[k].head = WRONG_END if is_inner and name != way else END
     forks.first_fork[runs] = count
     return runs
 
