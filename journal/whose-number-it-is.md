@@ -33,4 +33,5 @@ table back, and an edit lost its mark in a file that was new. Their seeds are in
 
 - An edit that changes nothing, and one that is made and undone between two imports.
 - Whether an edit back to the model's number is meant to last. It follows the model from then on.
-- Whose a value is in a grid from another folder's import, if the model here differs from it. It is kept and named, as an edit is.
+- Whose a value is in a grid from another folder's import, if the model here differs from it. It is kept and named, as an edit is. It follows the
+  model once a model here has had the same number (W3161).

@@ -1,6 +1,7 @@
 """Refreshes and outages, case by case. test_refresh_stories.py draws them at random."""
 
 import json
+import re
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -9,6 +10,7 @@ from tieline.study import InputError
 from tieline.study.documents import Source, merge_patch
 from tieline.study.forecast.patch import forecast_patch
 from tieline.study.forecast.sheet import Notation
+from tieline.study.forecast.tie_limits import with_limits
 from tieline.study.usual_values import NOTE, Note, digest, follow_patch, notes_on, usual_values
 from tieline.v1.border_pb2 import Brief
 
@@ -52,6 +54,15 @@ def test_a_tie_that_is_not_in_service_is_out_for_the_neighbour(study, tmp_path):
     imported(cgmes.write(tmp_path / "be", BE=belgium_without_its_tie(), BD=BOUNDARY), study)
     tie = read(study, "grid")["ties"]["XBF"]
     assert (tie["from"], tie["to"], tie["limit_mw"]) == ("BE", "FR", 0)
+
+
+def test_a_ties_terminals_may_be_stated_under_their_base_class(study, tmp_path):
+    model = belgium_without_its_tie()
+    model["SSH"] = re.sub(r"cim:Terminal(?=[ >])", "cim:ACDCTerminal", model["SSH"])
+    imported(cgmes.write(tmp_path / "fr", FR=cgmes.france(nodes=True), BD=BOUNDARY), study)
+    imported(cgmes.write(tmp_path / "be", BE=model, BD=BOUNDARY), study)
+    tie = read(study, "grid")["ties"]["XBF"]
+    assert (tie["to"], tie["limit_mw"]) == ("FR", 0)
 
 
 def test_a_merged_model_may_have_a_tie_that_is_not_in_service(study, tmp_path):
@@ -187,3 +198,55 @@ def test_an_edit_stays_when_a_model_has_had_its_number(study):
         imported(changed(RAW, study, ("0.0,150.0", "0.0,100.0")), study)
     assert named(imported(RAW, study), "were kept") == ["ties.L-1-3-1.limit_mw"]
     assert read(study, "grid")["ties"]["L-1-3-1"]["limit_mw"] == 100
+
+
+def test_a_fixed_flows_table_ends_when_the_neighbour_joins(study):
+    def load_table(grid):
+        table = Source("flow.csv", b"period,L-1-3-1,L-1-3-1.reverse_limit_mw\n1,60,-60\n")
+        grid |= with_limits(grid, table, Notation(), lambda: None)[0]
+
+    imported(RAW, study, only="NORTH", periods=2)
+    edit(study, "grid", load_table)
+    imported(RAW, study, only="NORTH")
+    assert read(study, "grid")["ties"]["L-1-3-1"]["reverse_limit_mw"][1] == -60
+    imported(RAW, study, only="SOUTH")
+    tie = read(study, "grid")["ties"]["L-1-3-1"]
+    assert (tie["limit_mw"], tie.get("reverse_limit_mw")) == (150, None)
+
+
+@pytest.mark.parametrize(
+    "change", [("0.0,150.0", "0.0,120.0"), ("(180.0,200.0,0.0,0.0,0.0,0.0),1", r"\1,0")]
+)
+def test_a_neighbours_change_is_no_edit_although_its_border_comes_late(study, tmp_path, change):
+    def norths_border_at(model):
+        imported(model, north := tmp_path / "north")
+        return north, (north / "borders/NORTH.json").read_bytes()
+
+    imported(RAW, study)
+    north, border = norths_border_at(changed(RAW, study, change))
+    fetch(north).write(study, overwrite=True)
+    for _ in range(2):
+        imported(RAW, study, only="SOUTH")
+    (study / "borders/NORTH.json").write_bytes(border)
+    imported(RAW, study, only="SOUTH")
+    model = changed(RAW, study, ("0.0,150.0", "0.0,80.0"))
+    (study / "borders/NORTH.json").write_bytes(norths_border_at(model)[1])
+    imported(RAW, study, only="SOUTH")
+    assert read(study, "grid")["ties"]["L-1-3-1"]["limit_mw"] == 80
+
+
+def test_a_line_returns_with_the_model_although_a_table_has_closed_it_once(study):
+    def with_a_second_circuit(status):
+        line = f"1,2,'2',0,0.02,0,600,0,0,0,0,0,0,{status},1,0,1,1\n"
+        return changed(RAW, study, ("^(?=0 / END OF BRANCH)", line))
+
+    def load_table(area):
+        table = Source("line.csv", b"period,L-1-2-2.in_service\n1,1\n")
+        file, brief = Source("NORTH.json", json.dumps(area).encode()), Brief(period_ms=3_600_000)
+        patch = forecast_patch(table, file, brief, Notation(), lambda: None)
+        area |= merge_patch(area, patch.decode())
+
+    imported(with_a_second_circuit(0), study, periods=3, start=datetime(2030, 1, 31, tzinfo=UTC))
+    edit(study, "areas/NORTH", load_table)
+    imported(with_a_second_circuit(1), study)
+    assert read(study, "areas/NORTH")["network"]["lines"]["L-1-2-2"]["in_service"] == [1, 1, 1]

@@ -129,7 +129,7 @@ def refreshed(descent: Descent, new: Document, kept: list[str]) -> tuple[Documen
     if shares(edited) != shares(last):  # They sum to 1, so they are kept all together.
         own = {bus: share for bus, share in shares(edited).items() if share}
         file["network"]["load_share"] = dict.fromkeys(shares(new), 0) | own
-    record = recorded(last, bare(edited), new, is_known=descent.is_known)
+    record = recorded(last, bare(edited), new, descent)
     return file | {"thermal_generators": {}, RENEWABLE: dict(new[RENEWABLE])}, record
 
 

@@ -43,7 +43,9 @@ _FIELDS = {
 _SERIES_DEVICE = re.compile(rb":DCSeriesDevice(?=[\s>])")
 # A terminal's identifier, and all up to its state.
 _TERMINAL = re.compile(
-    rb"""(:Terminal\s[^>]*?["']([^"']*)["'](?:(?!:Terminal[\s>]).)*?\.connected>)\s*true""", re.S
+    rb"""(:(?:ACDC)?Terminal\s[^>]*?["']([^"']*)["']"""
+    rb"(?:(?!:(?:ACDC)?Terminal[\s>]).)*?\.connected>)\s*true",
+    re.S,
 )
 _UNREAD = "Diagram", "Geographical", "Dynamics", "StateVariables"  # profiles
 

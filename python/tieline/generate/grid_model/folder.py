@@ -54,8 +54,9 @@ class Folder:
         """It may be changed. Units' forecasts stay in it, since no merge touches units."""
         edited, tables = taken_off(self.read(name), TABLES.values())
         lift(last := deepcopy(self.last(name)), edited)
-        stamps = last.pop(STAMP, None), edited.pop(STAMP, None)
-        return Descent(last, edited, tables, stamps[0] is not None and stamps[0] == stamps[1])
+        is_named = (named := edited.pop(STAMP, None)) is not None
+        is_recorded = last.pop(STAMP, None) == named
+        return Descent(last, edited, tables, is_named and is_recorded, is_named and not is_recorded)
 
     def put(self, name: str, document: Document, made: Document | None = None) -> None:
         self.new[name] = document

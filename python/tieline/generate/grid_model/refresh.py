@@ -4,16 +4,20 @@ This is a three-way merge of the file as it is, with what the last import and th
 """
 
 from collections.abc import Iterator
+from copy import deepcopy
 from typing import Any, NamedTuple
 
 from tieline.generate.grid_model.model import OUTSIDE, Document
 from tieline.generate.grid_model.tables import Tables
 from tieline.study.grid_document import is_implied
+from tieline.study.usual_values import Path, at
 
 OPERATORS = "x-operators"  # in the grid's record: by area, the main one of its operator
 # A record has this in place of the model's value where the operator has given the same. Without it
 # the next import would take that value for the model's.
 EDITED = "edited"
+# In a record: pairs of a field's path and a value that came with another folder's import.
+_UNCLAIMED = "x-unclaimed"
 _ABSENT: Any = object()
 
 
@@ -24,6 +28,7 @@ class Descent(NamedTuple):
     edited: Document  # without its tables, and with the edits that an outage had set aside
     tables: Tables
     is_known: bool  # The file names that import, so all that differs is the operator's.
+    is_foreign: bool  # It names one of which there is no record here.
 
 
 def merged(
@@ -46,21 +51,32 @@ def merged(
     return result
 
 
-def recorded(last: Document, edited: Document, new: Document, *, is_known: bool) -> Document:
+def recorded(last: Document, edited: Document, new: Document, descent: Descent) -> Document:
     """`new`, with the edits that agree with it marked.
 
     A file of unknown descent may have such a value from somebody else's import of the same model.
+    That model may also arrive here only later.
     """
-    record = dict(new)
+    earlier = {tuple(path): value for path, value in descent.last.get(_UNCLAIMED, ())}
+    record, unclaimed = deepcopy(new), []
+    for path, before, own, now in _changes(last, edited, new):
+        if before != EDITED and (descent.is_foreign or earlier.get(path, _ABSENT) == own):
+            unclaimed += [(path, own)] if own != now else []
+        elif own == now and (descent.is_known or before == EDITED):
+            at(record, path[:-1])[path[-1]] = EDITED
+    return record | ({_UNCLAIMED: unclaimed} if unclaimed else {})
+
+
+def _changes(
+    last: Document, edited: Document, new: Document, within: Path = ()
+) -> Iterator[tuple[Path, object, object, object]]:
+    """The model's single values that a file has changed, as each of the three has them."""
     for key in (key for key in new if key in edited):
         before, own, now = last.get(key, _ABSENT), edited[key], new[key]
-        if own == before:
-            continue
         if all(isinstance(each, dict) for each in (before, own, now)):
-            record[key] = recorded(before, own, now, is_known=is_known)
-        elif own == now and not isinstance(now, dict | list) and (is_known or before == EDITED):
-            record[key] = EDITED
-    return record
+            yield from _changes(before, own, now, (*within, key))
+        elif own != before and not isinstance(own, dict | list):
+            yield (*within, key), before, own, now
 
 
 def differences(own: Document, model: Document, within: str) -> Iterator[str]:
@@ -79,7 +95,7 @@ def merged_grid(
 ) -> tuple[Document, Document]:
     """The grid and its record.
 
-    A tie whose neighbour has joined or left is another tie, to which no edit applies.
+    A tie whose neighbour has joined or left is another tie, to which no edit or table applies.
     """
     last, edited = descent.last, descent.edited
     operator = last.get(OPERATORS, {}) | operators
@@ -104,7 +120,9 @@ def merged_grid(
     imported = {*last.get("areas", ()), *new["areas"], OUTSIDE}
     added = [area for area in edited.get("areas", ()) if area not in imported]
     versions = comparable(last), comparable(edited), new
-    grid, record = merged(*versions, kept), recorded(*versions, is_known=descent.is_known)
+    grid, record = merged(*versions, kept), recorded(*versions, descent)
+    for path in [p for p in descent.tables if p[0] == "ties" and p[1] not in versions[1]["ties"]]:
+        del descent.tables[path]
     if any(tie.get("to") == OUTSIDE for tie in grid["ties"].values()):
         added.append(OUTSIDE)
     areas = [*dict.fromkeys(new["areas"] + added)]

@@ -52,6 +52,7 @@ def fill(file: Document, path: Path, table: Table) -> None:
 def _note_now(file: Document, path: Path, note: Note) -> Note:
     entry, field = at(file, path[:-1]) if has(file, path[:-1]) else {}, path[-1]
     limit_mw = entry.get("limit_mw") if path[0] == "ties" else None
-    defaults = {"reverse_limit_mw": limit_mw, "emergency_limit_mw": limit_mw, "shift_degrees": 0}
+    defaults = {"reverse_limit_mw": limit_mw, "emergency_limit_mw": limit_mw}
+    defaults |= {"shift_degrees": 0, "in_service": 1}
     value = entry.get(field, defaults.get(field, note.value))
     return Note(note.value if isinstance(value, list) else value, note.unset, field not in entry)
