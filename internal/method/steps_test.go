@@ -109,6 +109,37 @@ func TestShortOfTimeAnAgreementThatShedsDoesNotReplaceOneThatIsSafe(t *testing.T
 	}
 }
 
+func TestWithoutTimeForBothStepsAllSheddingIsForbidden(t *testing.T) {
+	hurried := func(spoil func(*pb.Task, *pb.Answer)) *steppedTrial {
+		m := withSteps(t, inEveryAnswer)
+		for _, a := range m.traders {
+			a.takes = func(task *pb.Task) time.Duration {
+				if task.Step == firstStep || task.Step == pricedLevels {
+					return trialDeadline / 40
+				}
+				return time.Second
+			}
+		}
+		gateway := m.border
+		m.border = func(call Call, answer *pb.Answer) *pb.Answer {
+			if call.Area == "east" && call.Task.Step == noShedding {
+				spoil(call.Task, answer)
+			}
+			return gateway(call, answer)
+		}
+		return m
+	}
+	hurried(func(*pb.Task, *pb.Answer) {}).wantPublished(firstStep, pricedLevels, noShedding)
+
+	all := []pb.Task_Step{firstStep, pricedLevels, noShedding, freeLevels, cappedShedding}
+	hurried(func(_ *pb.Task, answer *pb.Answer) { answer.Status = pb.Answer_STATUS_INFEASIBLE }).wantPublished(all...)
+	hurried(func(task *pb.Task, answer *pb.Answer) {
+		if inPlans(task) {
+			answer.WantedStep = freeLevels
+		}
+	}).wantPublished(all...)
+}
+
 func TestCapsAreNotTakenFromAnAgreementThatHasNotConverged(t *testing.T) {
 	for loss, isGross := range map[float64]bool{1e3: false, 1e4: true} {
 		m := withSteps(t, inPlans)

@@ -1,7 +1,6 @@
 """A final level gives way before load is shed or a run is refused, and no sooner."""
 
 import json
-from contextlib import contextmanager
 
 import highspy
 import numpy as np
@@ -16,7 +15,6 @@ from tieline.study import load_study
 from bench.rehearsal import Setting, rehearse
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import write_json
-from tests.known_issues import expect, known_issue
 from tests.negotiation.merit_order import COMMAND, sources
 
 PUMP = {"discharge_mw": 100, "charge_mw": 100, "capacity_mwh": 400, "initial_mwh": 400}
@@ -309,6 +307,20 @@ def test_without_time_for_that_the_run_is_refused(run):
         shed_in_a_far_pocket(run, 1 / 200, 0.4, **HURRIED | {"deadline_s": 25})
 
 
+@pytest.mark.parametrize("program", [False, True])
+def test_a_hurried_run_that_must_shed_never_does_so_for_a_level(run, program):
+    """The store is empty, and 50 MW are lacking in each period."""
+    a, calm = area([300] * 4 + [0] * 4), area(100, large=(300, 30), peaker=(150, 250))
+    b = area(100, large=(1e-3, 30), peaker=(50, 250))
+    own = {"shedding_price": 500} | (OWN | {"solver": "program"} if program else {})
+    base = run(a, calm | own, program=program, improve_for_s=0)[0]
+    try:
+        done = run(a, b | own, base, 4, program=program, **HURRIED | {"deadline_s": 40})
+    except RefusedError as refusal:
+        done = str(refusal)
+    assert done == "deadline" or (done[2], done[1].shed_mwh) == pytest.approx((0, 200), abs=2)
+
+
 def test_nor_is_load_shed_for_a_level_in_a_hurry(run):
     a = area([300] * 4 + [0] * 4)
     b = area(100, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 500}
@@ -332,37 +344,17 @@ def test_nor_is_it_behind_a_line_and_with_even_less_time_the_run_is_refused(run,
         shed_mwh(170, 16)
 
 
-NO_TIME_FOR_THE_STEPS = known_issue(
-    "known issue H2970: An update that would shed load for a store's final level is refused unless"
-    " it has time for about 45 rounds, or up to twice that beside an engine, although a schedule"
-    " without shedding can be agreed in half the time. Give it a later deadline."
-)
-
-
-@contextmanager
-def expecting_a_version():
-    try:
-        yield
-    except RefusedError as refusal:
-        expect("deadline" not in str(refusal), refusal)
-        raise
-
-
-@NO_TIME_FOR_THE_STEPS
 @pytest.mark.parametrize(("reactance", "deadline_s"), [(None, 22), (0.1, 22), (None, 40)])
 def test_a_neighbours_store_relieves_a_line_in_a_great_hurry(run, reactance, deadline_s):
     a = area(0) | {"storage": {"s": PUMP | {"charge_mw": 0}}}
     base = run(a, with_pocket(100, "y"), reactance=reactance)[0]
     setting = HURRIED | {"reactance": reactance, "deadline_s": deadline_s}
-    with expecting_a_version():
-        _, checked, level_mwh = run(a, with_pocket(170, "y"), base, 4, **setting)
+    _, checked, level_mwh = run(a, with_pocket(170, "y"), base, 4, **setting)
     assert (level_mwh, checked.shed_mwh) == pytest.approx((400 - 40, 0), abs=2)
 
 
-@NO_TIME_FOR_THE_STEPS
 def test_a_program_sheds_nothing_for_a_level_in_a_great_hurry(run):
-    with expecting_a_version():
-        test_nor_does_a_neighbour_with_an_engine_shed_load_to_refill_it(run, "program", HURRIED)
+    test_nor_does_a_neighbour_with_an_engine_shed_load_to_refill_it(run, "program", HURRIED)
 
 
 def test_a_calm_update_with_lines_keeps_its_level_and_its_bound(run):
