@@ -204,6 +204,9 @@ class Tasks:
             state = self._with_base_units(self.bounded(task, task.confirm.bound_multipliers, state))
         terms = self._terms.exact(task)
         if task.confirm.keep_units:
+            # No plan may have a shortfall, though its last kW can take a dear switch or a far miss.
+            firmer = _FIRMER_SHORTFALL ** (1 + min(task.confirm.seed, 1))
+            terms = replace(terms, shortfall_price=firmer * terms.shortfall_price)
             on = self._after_free_switches(task, state, terms)
             found = self._engine.solve(terms, on.astype(np.int8))
             if np.abs(found.exports_mw - terms.targets_mw).max(initial=0) <= _HOPELESS_MISS_MW:
@@ -232,10 +235,7 @@ class Tasks:
         asked = task.confirm
         if not asked.trial_premiums:
             return state.on
-        # No plan may have a shortfall, though the switch that ends its last kW can be dear.
-        firm = terms.shortfall_price * _FIRMER_SHORTFALL ** (1 + min(asked.seed, 1))
-        premiums = self._terms.table(asked.trial_premiums)
-        lenient = replace(terms, pin_price=premiums, shortfall_price=firm)
+        lenient = replace(terms, pin_price=self._terms.table(asked.trial_premiums))
         return (
             self._engine.nearest_plan(lenient, state.on, asked, task.search_seconds or np.inf).on
             > 0.5
