@@ -140,10 +140,13 @@ class Diver:
         off_mw, ties = np.abs(node.solution.exports_mw - self.terms.targets_mw), self.problem.ties
         return np.asarray(off_mw[: len(ties)].sum(axis=0) + node.solution.shortfall_mw > NOISE_MW)
 
-    def advance(self, node: Node, least_mw: float = 0) -> Node:
-        """Fix every unit of at least this size. The smaller ones stay free to make up for it."""
+    def advance(self, node: Node, least_mw: float = 0, *, may_end_short: bool = False) -> Node:
+        """Fix every unit of at least this size. The smaller ones stay free to make up for it.
+
+        Unless it may end short, it rounds all of the last units up where no better guess will do.
+        """
         chosen = self.sizes_mw >= least_mw
-        for step, _ in self._descend(node, chosen):
+        for step, _ in self._descend(node, chosen, may_end_short=may_end_short):
             node = step
         on = node.solution.on > 0.5
         return replace(node, fixings=np.where(chosen[:, None], on, node.fixings).astype(np.int8))
@@ -196,7 +199,9 @@ class Diver:
                 break
         return best
 
-    def _descend(self, node: Node, units: Bools) -> Iterator[tuple[Node, Node | None]]:
+    def _descend(
+        self, node: Node, units: Bools, *, may_end_short: bool = False
+    ) -> Iterator[tuple[Node, Node | None]]:
         """Step until these units are integral. Yield each step, and any branch not taken.
 
         Large units come first, so that smaller ones can make up the difference. A whole size class
@@ -207,7 +212,7 @@ class Diver:
         root, spare, batch, refusals, wait = node, None, 1, 0, 0
         while fractional(node.solution.on[units]).any():
             sibling = None
-            if wait == 0 and (found := self._round_class(node, units)):
+            if wait == 0 and (found := self._round_class(node, units, may_end_short)):
                 spare = min(spare or found, found)
             if spare and self._will_do(spare, node, root):
                 node, spare, refusals, wait = spare, None, 0, 0
@@ -244,7 +249,7 @@ class Diver:
     def _strays(self, node: Node) -> bool:
         return bool(self.terms.pin_prices.any() and self.misses(node).any())
 
-    def _round_class(self, node: Node, units: Bools) -> Node | None:
+    def _round_class(self, node: Node, units: Bools, may_end_short: bool) -> Node | None:
         """Fix the largest fractional unit and all of at least half its size, in every period.
 
         The integral ones must be fixed too, or they would take over the fractions: in a fleet of
@@ -261,6 +266,7 @@ class Diver:
             suffices: bool = best is not None and not (
                 best.has_shortfall or (not guided and self._strays(best))
             )
+            suffices |= may_end_short and guided and best is not None and not best.is_rough
             if suffices and threshold is not None and (guided or not threshold):
                 break
             states = rounder.improved(states) if threshold is None else rounder.at(threshold)

@@ -7,6 +7,7 @@ import numpy as np
 
 from tieline.area.engines.dive import Diver, Node
 from tieline.area.engines.engine import NOISE_MW
+from tieline.area.engines.switching import switch_units
 from tieline.area.model.stretch import NOISE, Stretch, stretches, windows
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.plain import PlainRelaxation
@@ -24,7 +25,11 @@ def advance_and_mend(diver: Diver, node: Node, least_mw: float, *, backtracks: b
     step may also be the late cost of an earlier one, whose two sides looked alike. The area then
     decides its large units again, by branch and bound.
     """
-    settings, found = diver.settings, diver.advance(node, least_mw)
+    # To round all small units up would end a shortfall too, but they would run at a solar noon.
+    switches = node.is_rough and not least_mw and not diver.has_large_network
+    settings, found = diver.settings, diver.advance(node, least_mw, may_end_short=switches)
+    if switches and found.has_shortfall:
+        found = switch_units(diver, found)
     share = settings.class_share if diver.has_large_network else settings.backtrack_share
     if node.is_rough and not least_mw and not node.is_near(found, share):
         surprise = np.abs(found.solution.marginal_cost - node.solution.marginal_cost)
