@@ -43,10 +43,12 @@ func (f *fixing) step(b *branch) event {
 	if turnedSlow(b) {
 		return slowed
 	}
-	if f.cancelsErrors(b) {
+	r, s := b.run, b.run.Settings.Fix
+	if f.Cancelling.Lacks != nil {
+		f.chooseRoundings(b)
+	} else if !f.leavesSmallUnits(r.Settings) && f.cancelsErrors(b) {
 		return pending
 	}
-	r, s := b.run, b.run.Settings.Fix
 	if b.Market.clear(); f.Repriced > 0 && bandsCannotFollow(b) {
 		return needsPlans
 	}
@@ -67,6 +69,8 @@ func (f *fixing) step(b *branch) event {
 		return f.step(b)
 	case f.clashed(b, unrest):
 		f.takeAgainInTurn(b, unrest)
+	case unitsAreFree && f.cancelsErrors(b):
+		return pending
 	case unitsAreFree:
 		f.Turns.Failed = f.Turns.Failed || f.Turns.Taken > 0 && unrest > s.ClashTolerance
 		f.climb(b)
@@ -92,8 +96,24 @@ func (f *fixing) step(b *branch) event {
 		})
 	}
 	b.Market.clear()
+	if fixed := f.repricedRung(); fixed > 0 && closes(b) && fixesBriskly(b) { // A clearing under these weights would scatter the prices.
+		firmSpikes(b, s.RungsMW[min(fixed, len(s.RungsMW))-1])
+	}
 	b.ask(func(a *area) *pb.Task { return f.task(b, a) })
 	return pending
+}
+
+// repricedRung is the highest whose units are fixed before the round that is being opened.
+func (f *fixing) repricedRung() int {
+	if f.Repriced == 0 {
+		return f.RungBelow
+	}
+	return f.Rung
+}
+
+// leavesSmallUnits reports whether the latest rung has fixed all that are large enough to be marginal in a price spike.
+func (f *fixing) leavesSmallUnits(s *Settings) bool {
+	return f.Rung > 0 && (f.Rung > len(s.Fix.RungsMW) || s.Fix.RungsMW[f.Rung-1] <= s.Spikes.LargeMW)
 }
 
 // worthRepricing reports whether the market has yet to make up for the latest decisions, and still can.
@@ -121,11 +141,13 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 
 // hasRoom reports whether the first attempt has lost so little by rounding that a round is worth more than what it would gain.
 func hasRoom(b *branch) bool {
-	r, m, mostLoss := b.run, b.Market, math.Inf(1)
-	if m.large() { // What one area loses by far more than the others, as in a load pocket, no round would win back.
-		mostLoss = r.Settings.Improve.NarrowGap * r.Equilibrium.ValueTraded
+	r, m := b.run, b.Market
+	loss := m.optimalityResidual()
+	if m.large() { // No round wins back what pricing has left, or what one area loses by far more than the others, as in a load pocket.
+		loss = m.sum(func(a *area) float64 {
+			return min(a.Residual-r.Equilibrium.Market.Areas[a.Index].Residual, r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded)
+		})
 	}
-	loss := m.sum(func(a *area) float64 { return min(a.Residual, mostLoss) })
 	return b.Attempt.Number == 0 && m.every(called) && !r.Coupling.Meshed() && r.within(loss, r.Settings.Fix.ClashTolerance)
 }
 
@@ -139,10 +161,8 @@ func (f *fixing) climb(b *branch) {
 		f.Stride = 1
 	}
 	s := b.run.Settings.Fix
-	// A spike that rises shows that the large units do not fit. The smaller ones must meet its full price before they are fixed.
-	const risenShare = 1.1
-	if top := b.Market.largestPrice(); fixesBriskly(b) && f.Rung > 0 && b.run.isSpike(top) && top > risenShare*b.run.Equilibrium.Market.largestPrice() {
-		f.Stride = min(f.Stride, 2)
+	if fixesBriskly(b) && f.leavesSmallUnits(b.run.Settings) && b.run.isSpike(b.Market.largestPrice()) {
+		f.Stride = min(f.Stride, 2) // Only bids would make up for the last rung's error there.
 	}
 	remaining := len(s.RungsMW) + 1 - f.Rung
 	stride := max(f.Stride, remaining/max(b.run.Budget.rounds()/s.RoundsPerRung, 1))

@@ -76,6 +76,10 @@ type Settings struct {
 	// Spikes is for the roundings whose errors cancel. See journal/cancelling-errors.md.
 	Spikes struct {
 		Tolerance      float64   `is:"1.5e-3"`      // that the errors must be worth, for another round of roundings
+		LargeMW        float64   `is:"150"`         // from this rung on, only small units are free
+		FirmShare      float64   `is:"0.5"`         // of the largest free unit, over which the weights in a spike are to double its price
+		Firming        float64   `is:"10"`          // of a weight there in one round, since the first targets are rough
+		Fading         float64   `is:"0.5"`         // of those weights with each period from it, since ramps join them
 		FirmMW         float64   `is:"30"`          // over which an area's price doubles once its large units are fixed
 		ZoneSpread     float64   `is:"0.1"`         // of a spike, within which neighbours share a zone
 		MarginMW       float64   `is:"15"`          // times the root of the areas, on the safe side, since ramps and small units take some
@@ -85,8 +89,8 @@ type Settings struct {
 		Asked          float64   `is:"2"`           // times the root of the areas
 		Shares         []float64 `is:"[1,0.5,1.5]"` // of a lack, for which they are asked in turn
 		MostShiftMW    float64   `is:"600"`
-		Pull           float64   `is:"0.25"` // of a lack's price, by which their terms draw them
-		ElsewhereShare float64   `is:"0.3"`  // of the other periods' penalty, which a rounding really loses
+		Pull           float64   `is:"0.5"` // of a lack's price, by which their terms draw them
+		ElsewhereShare float64   `is:"0.3"` // of the other periods' penalty, which a rounding really loses
 	}
 
 	// Descent takes the place of fixing and settling in congested networks: see descent.go.

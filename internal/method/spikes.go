@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
 )
@@ -20,6 +22,8 @@ type lack struct {
 	Areas  []int
 	// Side is 1 where power is scarce, and -1 in a surplus.
 	Side float64
+	// Rising says that the price there has gone far beyond the converged one, and the lack is still well over its margin.
+	Rising bool
 }
 
 // cancelling is the fix stage's record of that, for its latest rung.
@@ -35,34 +39,85 @@ func (a *area) meanPrice(t int) float64 {
 	return -a.Terms.Multipliers[:a.Ties].Net(t) / float64(max(a.Ties, 1))
 }
 
-// cancelsErrors reports whether it has opened a round for other roundings.
+// firmSpikes raises the weights in and around each spike to what the units that are still free can do there. Those of pricing are
+// for a large unit that is partly on. Under them the price would hardly rise for a surplus of hundreds of MW, and the areas would go on
+// leaning on ramps and splits that their neighbours cannot give. See journal/firm-spikes.md.
+func firmSpikes(b *branch, freeUnitMW float64) {
+	m, s := b.Market, b.run.Settings.Spikes
+	for _, a := range m.Areas {
+		converged := b.run.Equilibrium.Market.Areas[a.Index]
+		least := table.Row(m.coupling.Periods, func(t int) float64 {
+			price := min(math.Abs(a.meanPrice(t)), math.Abs(converged.meanPrice(t))) // A price that rises must not feed itself.
+			return (price - m.settings.Close.CalmPrices*m.TypicalPrice) / (s.FirmShare * freeUnitMW)
+		})
+		for t := 1; t < len(least); t++ {
+			least[t] = max(least[t], s.Fading*least[t-1])
+		}
+		for t := len(least) - 2; t >= 0; t-- {
+			least[t] = max(least[t], s.Fading*least[t+1])
+		}
+		m.setPenalty(a, func(t int) (net, split float64) {
+			net, split = a.Penalty.Net[t], a.Penalty.Split[t]
+			return table.Clamp(least[t], net, s.Firming*net), table.Clamp(least[t], split, s.Firming*split)
+		})
+	}
+}
+
+// cancelsErrors reports whether it has opened a round for other roundings. Once the rung has been repriced, the smaller units have
+// shown what they can make up for. Only a lack whose price keeps rising is then worth that round.
 func (f *fixing) cancelsErrors(b *branch) bool {
 	r, m, c := b.run, b.Market, &f.Cancelling
-	if c.Lacks != nil {
-		c.choose(b)
-		return false
-	}
 	if c.Weighed || f.Below == nil || f.Rung > len(r.Settings.Fix.RungsMW) || f.Turns.Taken > 0 || b.Attempt.Move != nil || !closes(b) || r.Budget.late() {
 		return false
 	}
 	c.Weighed = true
 	lacks := lacksIn(b, m)
-	if lossOf(needsOf(lacks), nil) <= r.Settings.Spikes.Tolerance*r.Equilibrium.ValueCarried {
+	pressing := slices.DeleteFunc(slices.Clone(lacks), func(l lack) bool { return f.Repriced > 0 && !l.Rising })
+	if lossOf(needsOf(pressing), nil) <= r.Settings.Spikes.Tolerance*r.Equilibrium.ValueCarried {
 		return false
 	}
-	marginal := marginalAreas(b, lacks)
+	marginal := marginalAreas(b, pressing)
 	b.askAside(func(a *area) *pb.Task {
-		if rank := slices.Index(marginal, a); rank >= 0 {
-			task := f.task(b, m.makingUp(a, lacks, rank))
-			task.FromState, task.ExpectedResidual = f.Below[a.Index].State, new(a.Residual)
-			return task
+		rank := slices.Index(marginal, a)
+		if rank < 0 {
+			return nil
 		}
-		return nil
+		asked := m.makingUp(a, lacks, rank)
+		asked.Terms.Multipliers = f.withoutRise(b, a, a.Terms.Multipliers, 1)
+		task := &pb.FixTask{
+			Terms: asked.terms(), Seed: uint32(b.Attempt.Number), Release: true,
+			LeastUnitMw: r.Settings.Fix.RungsMW[f.Rung-1] * m.unitScale(), Share: float64(f.Rung) / float64(len(r.Settings.Fix.RungsMW)+1),
+		}
+		return &pb.Task{FromState: f.Below[a.Index].State, ExpectedResidual: new(a.Residual), Kind: &pb.Task_Fix{Fix: task}}
 	})
 	if len(b.Calls) > 0 {
 		c.Lacks = lacks
 	}
 	return len(b.Calls) > 0
+}
+
+// withoutRise keeps an area's multipliers in a spike to some multiple of those before the rung. Any more was the price of a misfit.
+func (f *fixing) withoutRise(b *branch, a *area, multipliers table.Table, multiple float64) table.Table {
+	return multipliers.Map(func(i, t int) float64 {
+		now, most := multipliers[i][t], multiple*f.Below[a.Index].Terms.Multipliers[i][t]
+		if b.run.isSpike(now) && math.Abs(now) > math.Abs(most) {
+			return most
+		}
+		return now
+	})
+}
+
+// chooseRoundings has the rung repriced again if it takes any.
+func (f *fixing) chooseRoundings(b *branch) {
+	const keptRise = 1.3
+	usual := b.Market
+	if f.Cancelling.choose(b); b.Market == usual {
+		return
+	}
+	for _, a := range b.Market.Areas {
+		a.Curve.Multipliers = f.withoutRise(b, a, a.Curve.Multipliers, keptRise)
+	}
+	f.Repriced = min(f.Repriced, 1)
 }
 
 func needsOf(lacks []lack) []need { return table.Each(lacks, func(l lack) need { return l.Need }) }
@@ -96,7 +151,8 @@ func lacksIn(b *branch, m *market) (lacks []lack) {
 		}
 		for _, zone := range m.likePrices(t, s.ZoneSpread*math.Abs(spike)) {
 			l := lack{Period: t, Areas: zone, Side: math.Copysign(1, spike)}
-			l.Need.MW = s.MarginMW * float64(len(zone)) / math.Sqrt(float64(len(m.Areas)))
+			marginMW := s.MarginMW * float64(len(zone)) / math.Sqrt(float64(len(m.Areas)))
+			l.Need.MW = marginMW
 			for _, i := range zone {
 				l.Need.MW -= l.Side * (m.Areas[i].Latest.ExportsMW[:m.Areas[i].Ties].Net(t) - m.Areas[i].Terms.ExportsMW[:m.Areas[i].Ties].Net(t))
 			}
@@ -104,7 +160,9 @@ func lacksIn(b *branch, m *market) (lacks []lack) {
 				return max(median(table.Each(zone, func(i int) float64 { return l.Side * m.Areas[i].meanPrice(t) })), 0)
 			}
 			if usual := priceIn(converged); b.run.isSpike(max(usual, priceIn(m))) {
-				l.Need.Price, l.Need.SparePrice = max(s.LackingShare*usual, s.LeastLacking*m.TypicalPrice), s.SpareShare*usual
+				least, now := max(s.LackingShare*usual, s.LeastLacking*m.TypicalPrice), priceIn(b.Market)
+				l.Need.Price, l.Need.SparePrice = table.Clamp(s.LackingShare*now, least, m.settings.Fix.TemperedPrices*least), s.SpareShare*usual
+				l.Rising = b.run.isSpike(now) && now > s.LackingShare*usual && l.Need.MW > 2*marginMW
 				lacks = append(lacks, l)
 			}
 		}
@@ -126,16 +184,16 @@ func (m *market) likePrices(t int, spread float64) [][]int {
 	return slices.DeleteFunc(zones, func(zone []int) bool { return zone == nil })
 }
 
-// marginalAreas are those whose supply was flattest where the errors cost most. They have a large unit that is partly on.
+// marginalAreas are those with the largest shares of what the errors cost. Within a zone, those whose supply was flattest have
+// most of it, since they have a large unit that is partly on.
 func marginalAreas(b *branch, lacks []lack) []*area {
-	promise := table.Each(b.run.Equilibrium.Market.Areas, func(a *area) (most float64) {
-		for _, l := range lacks {
-			if slices.Contains(l.Areas, a.Index) {
-				most = max(most, lossOf([]need{l.Need}, nil)/float64(len(l.Areas))/a.Penalty.Net[l.Period])
-			}
+	promise := make([]float64, len(b.Market.Areas))
+	for _, l := range lacks {
+		flatness := table.Each(l.Areas, func(i int) float64 { return 1 / math.Sqrt(b.run.Equilibrium.Market.Areas[i].Penalty.Net[l.Period]) })
+		for n, i := range l.Areas {
+			promise[i] += lossOf([]need{l.Need}, nil) * flatness[n] / floats.Sum(flatness)
 		}
-		return most
-	})
+	}
 	areas := b.Market.chosen(func(a *area) bool { return promise[a.Index] > 0 && b.run.givesAlternatives(a) })
 	slices.SortStableFunc(areas, func(x, y *area) int { return cmp.Compare(promise[y.Index], promise[x.Index]) })
 	return areas[:min(len(areas), int(math.Ceil(b.run.Settings.Spikes.Asked*math.Sqrt(float64(len(promise))))))]
@@ -149,7 +207,7 @@ func (m *market) makingUp(a *area, lacks []lack, rank int) *area {
 	for _, l := range lacks {
 		if t := l.Period; slices.Contains(l.Areas, a.Index) {
 			shiftMW := table.Clamp(l.Need.MW*s.Shares[rank%len(s.Shares)], -s.MostShiftMW, s.MostShiftMW)
-			asked.Penalty.Net[t] = s.Pull * l.Need.Price / max(math.Abs(shiftMW), s.FirmMW)
+			asked.Penalty.Net[t] = max(s.Pull*l.Need.Price/max(math.Abs(shiftMW), s.FirmMW), a.Penalty.Net[t]/m.settings.Penalty.StuckGrowth)
 			asked.Penalty.Split[t] = min(a.Penalty.Split[t], m.settings.Penalty.OpeningSplitShare*asked.Penalty.Net[t])
 			for i := range a.Ties {
 				asked.Terms.ExportsMW[i][t] = a.Latest.ExportsMW[i][t] + l.Side*shiftMW/float64(a.Ties)
