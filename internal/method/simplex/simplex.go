@@ -7,6 +7,7 @@ package simplex
 import (
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
@@ -21,6 +22,8 @@ var (
 const (
 	// A variable may pass a bound by feasible, and all rows together may be missed by infeasible.
 	feasible, infeasible = 1e-9, 1e-6
+	// A solver that stalls widens some bounds by this, or up to twice as much.
+	widening = 1e-7
 	// A reduced cost counts if it is this share of the terms that it is the sum of.
 	optimal = 1e-10
 	// No smaller number is a pivot.
@@ -131,27 +134,38 @@ func start(p *Programme) *solver {
 	return s
 }
 
-// minimise turns to Bland's rule while its steps have no length, since that cannot cycle.
 func (s *solver) minimise() error {
 	stalls := 0
 	for steps := 1; steps < 100*(len(s.rows)+10); steps++ {
 		if steps%freshSteps == 0 && !s.refresh() {
 			break
 		}
-		stalled := stalls > len(s.rows)+10
-		entering, direction := s.entering(stalled)
+		entering, direction := s.entering()
 		if entering < 0 {
 			return nil
 		}
-		length := s.move(entering, direction, stalled)
+		length := s.move(entering, direction)
 		if math.IsInf(length, 1) {
 			break
 		}
 		if stalls++; length > feasible {
 			stalls = 0
+		} else if stalls > len(s.rows)+10 {
+			s.widenBounds(steps)
+			stalls = 0
 		}
 	}
 	return ErrUnsolved
+}
+
+// widenBounds ends a series of steps without length, by giving each basic variable a little room of its own. Bland's rule
+// would take any pivot however small, and so spoil the inverse.
+func (s *solver) widenBounds(seed int) {
+	random := rand.New(rand.NewPCG(uint64(seed), 0))
+	for _, j := range s.basis {
+		v, room := &s.variables[j], widening*(1+random.Float64())
+		v.Low, v.High = min(v.Low, s.values[j]-room), max(v.High, s.values[j]+room)
+	}
 }
 
 func (s *solver) duals() []float64 {
@@ -164,8 +178,8 @@ func (s *solver) duals() []float64 {
 	return duals
 }
 
-// entering returns the variable whose move gains the most, or the first that gains anything, or -1.
-func (s *solver) entering(first bool) (best int, direction float64) {
+// entering returns the variable whose move gains the most, or -1.
+func (s *solver) entering() (best int, direction float64) {
 	duals, best, steepest := s.duals(), -1, 0.0
 	for j := range s.variables {
 		v := &s.variables[j]
@@ -178,17 +192,15 @@ func (s *solver) entering(first bool) (best int, direction float64) {
 		}
 		gains := reduced < -optimal*size && s.values[j] < v.High || reduced > optimal*size && s.values[j] > v.Low
 		if slope := math.Abs(reduced) / s.lengths[j]; gains && slope > steepest {
-			if best, steepest, direction = j, slope, -math.Copysign(1, reduced); first {
-				break
-			}
+			best, steepest, direction = j, slope, -math.Copysign(1, reduced)
 		}
 	}
 	return best, direction
 }
 
 // move takes a variable as far as the bounds allow, and returns how far that is. Of the basic variables
-// that stop it at about the same point, the one with the largest pivot leaves (Harris 1973), or else the first.
-func (s *solver) move(entering int, direction float64, first bool) float64 {
+// that stop it at about the same point, the one with the largest pivot leaves (Harris 1973).
+func (s *solver) move(entering int, direction float64) float64 {
 	column := make([]float64, len(s.rows))
 	for i, row := range s.inverse {
 		for _, e := range s.variables[entering].Entries {
@@ -211,7 +223,7 @@ func (s *solver) move(entering int, direction float64, first bool) float64 {
 	}
 	for i, j := range s.basis {
 		if pivot := math.Abs(column[i]); longest < room(entering, direction) && pivot > leastPivot && room(j, -direction*column[i]) <= longest &&
-			(leaving < 0 || first && j < s.basis[leaving] || !first && pivot > math.Abs(column[leaving])) {
+			(leaving < 0 || pivot > math.Abs(column[leaving])) {
 			length, leaving = room(j, -direction*column[i]), i
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"gonum.org/v1/gonum/floats"
 )
 
 // drawn has a solution, and is degenerate and badly scaled, as a master programme is.
@@ -60,5 +62,51 @@ func TestItTellsAProgrammeWithoutAnOptimum(t *testing.T) {
 	endless := &Programme{Variables: []Variable{{Cost: -1, High: math.Inf(1)}}}
 	if _, err := endless.Solve(); !errors.Is(err, ErrUnsolved) {
 		t.Errorf("a cost without a floor gives %v", err)
+	}
+}
+
+// crowded mixes plans of 48 rows that vary in only some directions, as an area's exports and market flows do. Every right-hand side but one is zero.
+func crowded(random *rand.Rand) *Programme {
+	const links, directions = 48, 20
+	p, flows := &Programme{}, make([]int, links)
+	for i := range flows {
+		flows[i] = p.AddVariable(0, -100, 100)
+	}
+	for range links / 2 {
+		law := p.AddRow(0)
+		for range 6 {
+			p.Add(law, flows[random.IntN(links)], random.NormFloat64()/10)
+		}
+	}
+	for range 2 {
+		first, basis := len(p.Rows), make([]float64, links*directions)
+		for i := range basis {
+			basis[i] = 10 * random.NormFloat64() * float64(random.IntN(2))
+		}
+		for _, flow := range flows {
+			row := p.AddRow(0)
+			p.Add(row, flow, 1)
+			p.AddVariable(150, 0, math.Inf(1), Entry{row, 1})
+			p.AddVariable(150, 0, math.Inf(1), Entry{row, -1})
+		}
+		one := p.AddRow(1)
+		for range 40 {
+			plan, mw := p.AddVariable(1000*random.Float64(), 0, math.Inf(1), Entry{one, 1}), make([]float64, links)
+			for d := range directions {
+				floats.AddScaled(mw, float64(random.IntN(3)-1), basis[d*links:][:links])
+			}
+			for i := range mw {
+				p.Add(first+i, plan, math.Round(1e6*mw[i])/1e6)
+			}
+		}
+	}
+	return p
+}
+
+func TestItSolvesAProgrammeWhoseFirstStepsHaveNoLength(t *testing.T) {
+	for seed := range uint64(22) {
+		if _, err := crowded(rand.New(rand.NewPCG(seed, 1))).Solve(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }
