@@ -11,6 +11,8 @@ import (
 // Confirming closes what is left.
 type settling struct {
 	Residual float64 // the primal one, after the last round
+	// Windows is set if the rounds come in those: see windows.go.
+	Windows *windows
 }
 
 func startSettling(b *branch) stage {
@@ -29,6 +31,9 @@ func worthSettlingAgain(b *branch) bool {
 	if b.Attempt.Traded && b.Market.refinedGap() > r.cutoff()+r.goodEnoughGap() {
 		return false
 	}
+	if settlesInWindows(b) {
+		return !b.Attempt.SettledAgain && !r.goodEnough() && b.Market.gap() < r.cutoff() && r.Budget.affords(2*r.Settings.Kirchhoff.StrainingRounds)
+	}
 	lost := b.Market.gap() > (1+r.Settings.Improve.WorthwhileGain)*b.Market.with(b.Attempt.Fixed).optimalityResidual()
 	return (b.StageRounds > 1 && lost && b.Attempt.Number > 0 || b.Attempt.Traded) && !b.Attempt.SettledAgain &&
 		!r.narrow(r.Best.GapBound) && r.Budget.affords(2*r.Settings.Settle.MostRounds)
@@ -37,6 +42,13 @@ func worthSettlingAgain(b *branch) bool {
 // startSettlingAgain keeps the unit commitments with which the areas have just confirmed.
 func startSettlingAgain(b *branch) stage {
 	b.Attempt.SettledAgain = true
+	if settlesInWindows(b) {
+		for i, a := range b.Market.Areas {
+			relaxed := b.run.Equilibrium.Market.Areas[i]
+			a.Curve, a.Penalty, a.Firmness, a.OffMW = point{a.Latest.ExportsMW, relaxed.Curve.Multipliers}, relaxed.Penalty, relaxed.Firmness, nil
+		}
+		return &settling{Windows: startWindows(b.Market, ridgedRounds)}
+	}
 	b.Market = b.Market.withCurvesOf(b.Attempt.Fixed)
 	return &settling{}
 }
@@ -50,7 +62,30 @@ func (m *market) withCurvesOf(earlier []*area) *market {
 	return other
 }
 
+// settlesInWindows is for small networks on loops. A full line stalls plain rounds within a few, and firming then holds the flows
+// wherever they are, so the first agreement of the best units can be far from their cheapest dispatch.
+func settlesInWindows(b *branch) bool {
+	return b.Market.some(b.Market.steers) && b.Market.every(called) && !b.firmsToPlans() && !b.run.usesTwins() && !b.run.Budget.anySlow()
+}
+
+func (s *settling) stepInWindows(b *branch) event {
+	m := b.Market
+	if b.StageRounds > 0 {
+		near := m.estimatedGap(called) <= m.settings.Settle.Tolerance*b.run.Equilibrium.ValueTraded
+		if near || b.StageRounds >= m.settings.Kirchhoff.StrainingRounds || turnedSlow(b) {
+			return finished
+		}
+		s.Windows.absorb(m, called)
+	}
+	m.clearWithin(m.windowCurve, nil)
+	b.ask(m.settleTask)
+	return pending
+}
+
 func (s *settling) step(b *branch) event {
+	if s.Windows != nil {
+		return s.stepInWindows(b)
+	}
 	r, m, was := b.run, b.Market, s.Residual
 	m.clear()
 	s.Residual = m.primalResidual()
@@ -80,7 +115,11 @@ func (m *market) settleTask(a *area) *pb.Task {
 	return &pb.Task{Kind: &pb.Task_Settle{Settle: &pb.SettleTask{Terms: a.terms()}}}
 }
 
-func (*settling) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+func (s *settling) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+	if s.Windows != nil {
+		b.Market.record(a, answer)
+		return
+	}
 	b.Market.absorb(a, task.GetSettle().GetTerms(), answer)
 }
 

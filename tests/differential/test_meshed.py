@@ -20,6 +20,12 @@ def test_a_meshed_study_is_valid_cheap_and_rightly_priced(seed, tmp_path, negoti
     assert not faults_among(counts), findings
 
 
+def test_the_best_units_get_their_cheapest_dispatch_behind_full_lines(tmp_path, negotiator):
+    """The first agreement has those units, and is 27% too dear."""
+    findings = dict(meshed_trial(7038, tmp_path, negotiator, improve_for_s=150))
+    assert findings.keys() == {"published", "price"}, findings
+
+
 @pytest.mark.parametrize(("unknown", "faults"), [(5, set()), (6, {"unknown price"})])
 def test_one_price_in_twenty_may_be_unknown(unknown, faults):
     assert faults_among(Counter({"price": 100 - unknown, "unknown price": unknown})) == faults
