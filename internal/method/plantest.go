@@ -42,7 +42,10 @@ func (r *Run) mayRejectPlans() bool {
 // that it can once no lack lasts, and the areas must fit their units to one of those plans. That takes a search: see converged.
 func (r *Run) plansKeepSwinging(m *market) bool {
 	quick := func(a *area) bool { return called(a) && a.Ties > 0 && !r.isHeld(a.Index) }
-	return r.SlowCalls.Count >= r.Settings.IntegerOnly.SwingingCalls && m.some(integerOnly) && (m.some(quick) || m.every(steady))
+	s, calls := r.Settings.IntegerOnly, float64(r.SlowCalls.Count)
+	// A few large units swing from the start, and over a long horizon no proof takes the place of pricing.
+	lumpy := calls >= s.StrictCalls+s.LastingCalls && r.tooLongToProve() && m.givesColumns(r, r.Settings.Sweep.MostRows)
+	return (lumpy || r.SlowCalls.Count >= s.SwingingCalls) && m.some(integerOnly) && (m.some(quick) || m.every(steady))
 }
 
 // toleratedLoss is a share of the value traded, with scarce hours at their own prices. But whole units leave a loss at any prices, however little is
