@@ -33,10 +33,11 @@ func newCandidate(b *branch, mixture *branchprice.Mixture, premium float64) *can
 }
 
 // candidateOf tries a node's mixture under a soft premium at first. An area then misses the flows where it has a hole, and shows where that is.
-// A miss gives no agreement, though. So where calls are quick, the premium is firm until there is one.
+// A miss gives no agreement, though. So where calls are quick, the premium is firm until there is one. In a window it always is, since
+// an area would otherwise leave the kept flows wherever they are dear, and its plan would show nothing of the window.
 func candidateOf(b *branch, n *branchprice.Node, mixture *branchprice.Mixture) *candidate {
 	k := newCandidate(b, mixture, n.Premium)
-	if n.Firm = n.Firm || b.run.Best == nil && !hasDearCalls(b); !n.Firm {
+	if n.Firm = n.Firm || b.run.Equilibrium.Proof.Sweep != nil || b.run.Best == nil && !hasDearCalls(b); !n.Firm {
 		k.Premium, k.Multipliers = min(n.Premium, b.run.Settings.Proof.SoftPremium*b.Market.TypicalPrice), mixture.Multipliers()
 	}
 	return k
@@ -81,7 +82,7 @@ func (k *candidate) step(b *branch, s *proving, n *branchprice.Node) {
 	r.Search.Ended++
 	b.Attempt.Holding = false
 	if n != nil && !s.Helps && !k.Followed && k.Mixture.Areas != nil && p.Cheapest-k.Mixture.Cost > r.proofTolerance()/2 {
-		k.split(b, n)
+		s.descend(b, k.split(b, n))
 	}
 	if !k.Confirming || !k.follow(b) {
 		s.Candidate = nil
@@ -169,7 +170,7 @@ func (k *candidate) follow(b *branch) bool {
 //
 // A flow that goes both ways is given a direction only if no hole is wider than the losses that it burns. Each direction
 // doubles the tree, and holes would have to be split again in every copy.
-func (k *candidate) split(b *branch, n *branchprice.Node) {
+func (k *candidate) split(b *branch, n *branchprice.Node) (children []*branchprice.Node) {
 	r, p := b.run, b.run.Equilibrium.Proof
 	var best branchprice.Split
 	highest, missed, inHole := 0.0, false, false
@@ -191,14 +192,15 @@ func (k *candidate) split(b *branch, n *branchprice.Node) {
 	}
 	switch {
 	case k.Mixture.Burning != nil && !inHole:
-		p.Tree.Direct(n, *k.Mixture.Burning)
+		return p.Tree.Direct(n, *k.Mixture.Burning)
 	case missed && !n.Firm && highest <= r.proofTolerance():
 		n.Firm = true
 	case highest > 0:
-		p.Tree.Split(n, best)
+		return p.Tree.Split(n, best)
 	case missed:
 		p.raisePremium(n, r.Settings)
 	default: // An engine has not found again what it once did, or the flows cannot be delivered.
 		p.giveUp(n)
 	}
+	return nil
 }

@@ -208,7 +208,8 @@ func (s *proving) work(b *branch, n *branchprice.Node) {
 	switch {
 	case s.Vain < r.Settings.Proof.VainInquiries && mixture.Cost-n.Estimate > max(slack, rough):
 		// Multipliers near the last ones find no column that a new range lacks, and it is for want of those that a premium is paid.
-		if s.Inquiry = newInquiry(b, n, mixture.Multipliers()); n.Radius < n.Premium && mixture.PremiumMW == 0 && !hasDearCalls(b) {
+		// A window begins at the whole horizon's, which may be a hundred radii from its own.
+		if s.Inquiry = newInquiry(b, n, mixture.Multipliers()); n.Radius < n.Premium && mixture.PremiumMW == 0 && !hasDearCalls(b) && p.Sweep == nil {
 			s.Inquiry.Multipliers, s.Inquiry.Confined = p.near(r, n, n.Radius), true
 		}
 	case gain <= slack:
@@ -218,9 +219,23 @@ func (s *proving) work(b *branch, n *branchprice.Node) {
 		s.Node = 0 // It may well have no schedule, so any lower node comes first.
 	default:
 		if split, found := p.Tree.SplitInHole(mixture); found {
-			p.Tree.Split(n, split)
+			s.descend(b, p.Tree.Split(n, split))
 		} else {
 			s.Candidate = candidateOf(b, n, mixture)
+		}
+	}
+}
+
+// descend goes on in the cheaper child of a node that it has split in a window. That may not be searched to its end, and its
+// lowest nodes are seldom near a schedule.
+func (s *proving) descend(b *branch, children []*branchprice.Node) {
+	p, least := b.run.Equilibrium.Proof, math.Inf(1)
+	if p.Sweep == nil {
+		return
+	}
+	for _, child := range children {
+		if mixture, err := p.Tree.Mix(b.run.Coupling, child); err == nil && mixture.Cost < least {
+			s.Node, s.Vain, least = child.ID, 0, mixture.Cost
 		}
 	}
 }

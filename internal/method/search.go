@@ -90,13 +90,17 @@ func (r *Run) idleUnrest() float64 {
 	return 0
 }
 
+func (r *Run) doubtfulGap() float64 {
+	return max(r.goodEnoughGap(), r.Settings.Improve.DoubtfulGap*r.Equilibrium.ValueTraded)
+}
+
 // doubtful reports whether the best agreement may be far too dear. A few MW of shed load need not make its gap gross, but they
 // show in an area's marginal cost. So does any scarce hour, which is why that counts only while much is at stake.
 func (r *Run) doubtful() bool {
 	spikes := func(prices table.Table) bool {
 		return slices.ContainsFunc(prices, func(row []float64) bool { return slices.ContainsFunc(row, r.isSpike) })
 	}
-	atStake := !r.gapIsKnown() || r.stake() > max(r.goodEnoughGap(), r.Settings.Improve.DoubtfulGap*r.Equilibrium.ValueTraded)
+	atStake := !r.gapIsKnown() || r.stake() > r.doubtfulGap()
 	return r.gapIsGross() || atStake && (slices.ContainsFunc(r.Best.EndPrices, spikes) ||
 		slices.ContainsFunc(r.Best.Areas, func(a *area) bool { return !a.meshed() && r.isSpike(a.DearestCost) }))
 }
@@ -109,7 +113,7 @@ func (r *Run) isSpike(price float64) bool {
 // branch. At the last chance to publish any one will do, since a refusal would keep an old schedule.
 func (r *Run) converged() bool {
 	s := r.Search
-	tried := s.Gained || r.hasAgreement() && (r.searchedEverySchedule() || r.sweptThoroughly()) || s.Ended > r.sideAttempts() || s.Ended > 0 && r.Budget.lastChance()
+	tried := s.Gained || r.hasAgreement() && (r.searchedEverySchedule() || r.swept()) || s.Ended > r.sideAttempts() || s.Ended > 0 && r.Budget.lastChance()
 	return r.hasAgreement() && (tried || r.Budget.userTimeEndsIn(0) || !r.needsAnAttempt())
 }
 
@@ -158,7 +162,7 @@ func (r *Run) exhausted() bool {
 	}
 	failures := r.Attempts - r.Search.LastGainAt
 	return r.searchedEverySchedule() || r.Search.VainRounds+r.slowRounds()/2 >= r.patience() || r.nobodyMoves() && !(r.canScout() && r.affordsSlowCalls()) ||
-		failures >= r.Settings.Improve.MostFailures || !r.gapIsGross() && (r.sweptThoroughly() || failures >= most)
+		failures >= r.Settings.Improve.MostFailures || !r.gapIsGross() && (r.swept() || failures >= most)
 }
 
 // affordsSlowCalls reports whether the patience that is left covers a call to the slow solvers, and as much work again to follow them.

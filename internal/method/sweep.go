@@ -1,9 +1,10 @@
 package method
 
 import (
-	"math"
 	"slices"
 	"time"
+
+	"tieline/internal/method/table"
 )
 
 // A sweep takes branch and price to a horizon that is too long for a proof. Each period's holes multiply the tree, but few of them
@@ -14,20 +15,21 @@ type sweep struct {
 	Unavoidable float64
 	// Length is that of a window.
 	Length int
-	// Opened counts the windows of that length, and Fresh those that have been searched since the cheapest cost last fell, with the one in which it did.
-	Opened, Fresh int
-	// OpenedAt is the proof's round when the last was opened, and ToBeat that cost.
+	// Waiting has the windows that are yet to be searched with the best flows. The first is open.
+	Waiting []window
+	// OpenedAt is the proof's round when that was opened, and ToBeat the cheapest cost when it last fell clearly.
 	OpenedAt int
 	ToBeat   float64
-	// Unsearched is the most that any of the fresh windows might still have gained when it was left.
-	Unsearched float64
 }
+
+// A window has so many rounds, over all branches, before the next has its turn.
+type window struct{ From, Rounds int }
 
 type sweepSettings struct {
 	ProvenPeriods int `is:"10"`  // beyond which it takes the place of a proof
 	Periods       int `is:"4"`   // of a window
 	WidePeriods   int `is:"7"`   // of those that may follow
-	RoundsAPeriod int `is:"50"`  // of a window, over all branches, after which the next is opened
+	RoundsAPeriod int `is:"50"`  // of a window, in its first turn
 	OpeningRounds int `is:"900"` // on the whole horizon, for a first agreement
 	MostRows      int `is:"300"` // ends of ties times periods
 	LeastCalls    int `is:"100"` // to the slowest area, for which there must be time
@@ -67,15 +69,19 @@ func (s *sweep) starts(periods int) (starts []int) {
 	return starts
 }
 
-// sweptEveryWindow reports whether each has had its turn since the last gain.
-func (r *Run) sweptEveryWindow() bool {
-	p := r.Equilibrium.Proof
-	return p != nil && p.Sweep != nil && p.Sweep.Fresh >= len(p.Sweep.starts(r.Coupling.Periods))
+// everyWindow lists them from the one that follows some start, which comes last.
+func (s *sweep) everyWindow(r *Run, after int) []window {
+	starts := s.starts(r.Coupling.Periods)
+	next := slices.Index(starts, after) + 1
+	return table.Each(slices.Concat(starts[next:], starts[:next]), func(from int) window {
+		return window{from, s.Length * r.Settings.Sweep.RoundsAPeriod}
+	})
 }
 
-// sweptThoroughly also asks that none ran out of rounds with much left to gain. Scouting may well find that, and a wider window would not.
-func (r *Run) sweptThoroughly() bool {
-	return r.sweptEveryWindow() && r.Equilibrium.Proof.Sweep.Unsearched <= max(r.goodEnoughGap(), r.Settings.Improve.DoubtfulGap*r.Equilibrium.ValueTraded)
+// swept reports whether each window has been searched since the last gain, and none was left with much to gain.
+func (r *Run) swept() bool {
+	p := r.Equilibrium.Proof
+	return p != nil && p.Sweep != nil && len(p.Sweep.Waiting) == 0
 }
 
 // needsWiderWindows holds where a cheaper schedule may differ in many periods in a row. A tie's ramp makes each flow depend on the last,
@@ -86,33 +92,38 @@ func (r *Run) needsWiderWindows() bool {
 
 // windowIsOver also holds for the whole horizon, which is searched only until there is an agreement.
 func (p *proof) windowIsOver(r *Run) bool {
-	if !r.tooLongToProve() || r.Best == nil || r.sweptEveryWindow() {
+	if !r.tooLongToProve() || r.Best == nil || r.swept() {
 		return false
 	}
-	return p.Sweep == nil || len(p.Tree.Nodes) == 0 || p.Rounds-p.Sweep.OpenedAt >= p.Sweep.Length*r.Settings.Sweep.RoundsAPeriod
+	return p.Sweep == nil || len(p.Tree.Nodes) == 0 || p.Rounds-p.Sweep.OpenedAt >= p.Sweep.Waiting[0].Rounds
 }
 
 // nextWindow leaves the tree empty if every window has been searched.
 func (p *proof) nextWindow(r *Run) {
-	s, settings := p.Sweep, r.Settings.Sweep
-	_, estimate := p.Tree.Lowest()
-	switch {
-	case s == nil:
-		s = &sweep{Unavoidable: p.unavoidable(), Length: settings.Periods, ToBeat: math.Inf(1)}
-		p.Sweep, p.Incomplete = s, true
-	case p.Cheapest < s.ToBeat-r.proofTolerance():
-		s.Fresh, s.ToBeat, s.Unsearched = 1, p.Cheapest, p.Cheapest-estimate
-	default:
-		s.Fresh, s.Unsearched = s.Fresh+1, max(s.Unsearched, p.Cheapest-estimate)
+	if settings := r.Settings.Sweep; p.Sweep == nil {
+		p.Sweep, p.Incomplete = &sweep{Unavoidable: p.unavoidable(), Length: settings.Periods, ToBeat: p.Cheapest}, true
+		p.Sweep.Waiting = p.Sweep.everyWindow(r, -1)
+	} else if p.leaveWindow(r); r.swept() && p.Sweep.Length < settings.WidePeriods && r.needsWiderWindows() {
+		p.Sweep.Length = settings.WidePeriods
+		p.Sweep.Waiting = p.Sweep.everyWindow(r, -1)
 	}
-	if r.sweptThoroughly() && s.Length < settings.WidePeriods && r.needsWiderWindows() {
-		s.Length, s.Opened, s.Fresh = settings.WidePeriods, 0, 0
+	if p.Tree.Nodes = nil; !r.swept() {
+		from := p.Sweep.Waiting[0].From
+		p.Sweep.OpenedAt = p.Rounds
+		p.Tree.Confine(r.Coupling, r.Best.FlowsMW, r.Best.MismatchMW, from, from+p.Sweep.Length)
 	}
-	if p.Tree.Nodes = nil; !r.sweptEveryWindow() {
-		starts := s.starts(r.Coupling.Periods)
-		from := starts[s.Opened%len(starts)]
-		s.Opened, s.OpenedAt = s.Opened+1, p.Rounds
-		p.Tree.Confine(r.Coupling, r.Best.FlowsMW, r.Best.MismatchMW, from, from+s.Length)
+}
+
+// leaveWindow gives all the others another turn after a gain. One that has run out of rounds with much left to gain has another
+// itself, and twice as many: to count its rounds measures effort, and not quality.
+func (p *proof) leaveWindow(r *Run) {
+	s, left := p.Sweep, p.Sweep.Waiting[0]
+	if s.Waiting = s.Waiting[1:]; p.Cheapest < s.ToBeat-r.proofTolerance() {
+		all := s.everyWindow(r, left.From)
+		s.Waiting, s.ToBeat = all[:len(all)-1], p.Cheapest
+	}
+	if _, estimate := p.Tree.Lowest(); len(p.Tree.Nodes) > 0 && p.Cheapest-estimate > r.doubtfulGap() {
+		s.Waiting = append(s.Waiting, window{left.From, 2 * left.Rounds})
 	}
 }
 

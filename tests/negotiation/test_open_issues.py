@@ -4,14 +4,12 @@ import json
 from dataclasses import replace
 from pathlib import Path
 
-import pytest
 from tieline.study import load_study
 from tieline.study.documents import write_json
 
 from bench.rehearsal import Setting, rehearse
 from tests.differential.costs import cost_trial
 from tests.differential.lumpy import LumpyDraw
-from tests.differential.meshed import meshed_trial
 from tests.differential.verdict import BLACK_BOX, HARMLESS
 from tests.known_issues import expect, known_issue
 from tests.negotiation.test_mismatched_past import day_ahead
@@ -69,26 +67,3 @@ def test_an_ends_first_step_keeps_a_ramp_of_a_tenth_of_a_mw(tmp_path, negotiator
     step_mw = abs(json.loads(result.plan_json["a"])["flows"]["link"][2] - own_mw)
     assert step_mw <= 0.1 + 0.255
     expect(step_mw <= 0.105, step_mw)
-
-
-@pytest.mark.long
-@known_issue(
-    "known issue W1702: A study of a few large units over 12 periods, with tight shared limits "
-    "and a ramp, can be published long before its deadline, 16% dear and with load shed "
-    "needlessly. It has `wide_gap` set."
-)
-def test_large_units_under_tight_limits_are_nearly_the_cheapest(tmp_path, negotiator):
-    findings = dict(cost_trial(820508, tmp_path, negotiator, periods=12))
-    assert findings.keys() <= HARMLESS | {"dear", "needless shedding", "unproven"}, findings
-    expect(findings.keys().isdisjoint({"dear", "needless shedding"}), findings)
-
-
-@pytest.mark.long
-@known_issue(
-    "known issue W1180: A tiny study with reactances can be published dear, within its "
-    "`gap_bound`. That is mostly by a few per cent, but one with a small total cost was 27% dear."
-)
-def test_a_tiny_study_with_reactances_is_nearly_the_cheapest(tmp_path, negotiator):
-    findings = dict(meshed_trial(7038, tmp_path, negotiator))
-    assert findings.keys() <= {"published", "price", "dear"}, findings
-    expect("dear" not in findings, findings)

@@ -8,7 +8,7 @@ from tieline.reference.prices import wrong_prices
 from tieline.study import load_study
 
 from bench.rehearsal import rehearse
-from tests.differential.costs import cost_trial
+from tests.differential.costs import cost_trial, setting_for, written
 from tests.differential.lumpy import LumpyDraw
 from tests.differential.trial import central_cost
 from tests.differential.verdict import HARMLESS
@@ -33,6 +33,21 @@ def test_a_lumpy_study_of_twelve_periods_is_nearly_the_cheapest(seed, tmp_path, 
     findings = dict(cost_trial(seed, tmp_path, negotiator, PERIODS))
     assert "published" in findings
     assert findings.keys() <= {*HARMLESS, "unproven"}, findings
+
+
+@pytest.mark.long
+def test_large_units_under_tight_limits_are_nearly_the_cheapest(tmp_path, negotiator):
+    """No window of four periods betters a schedule that is 8% too dear."""
+    findings = dict(cost_trial(820508, tmp_path, negotiator, PERIODS))
+    assert "published" in findings
+    assert findings.keys() <= {*HARMLESS, "unproven"}, findings
+
+
+def test_a_slow_engine_whose_plans_swing_is_priced_in_time(tmp_path, negotiator):
+    draw = LumpyDraw(820014, PERIODS)
+    setting = replace(setting_for(820014, draw, negotiator), improve_for_s=0)
+    assert setting.bids_only
+    assert rehearse(written(draw, tmp_path), setting).result
 
 
 def test_a_sweep_goes_on_from_any_checkpoint(tmp_path, negotiator):

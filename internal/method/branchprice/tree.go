@@ -96,10 +96,11 @@ func New(areas []Area, root Node, price, firstRadius float64) *Tree {
 	return t
 }
 
-func (t *Tree) open(n Node) {
+func (t *Tree) open(n Node) *Node {
 	t.Made++
 	n.ID, n.Radius, n.Firm = t.Made, t.FirstRadius, false
 	t.Nodes = append(t.Nodes, &n)
+	return &n
 }
 
 // Confine gives an empty tree a node with only the periods from one until another open. In the others every area stays within some MW
@@ -168,23 +169,25 @@ func (t *Tree) Lowest() (bound, estimate float64) {
 }
 
 // Split replaces a node by its two sides of a value.
-func (t *Tree) Split(n *Node, at Split) {
+func (t *Tree) Split(n *Node, at Split) (children []*Node) {
 	t.remove(n)
 	for _, at.Above = range []bool{false, true} {
 		child := *n
 		child.Splits = append(slices.Clip(n.Splits), at)
-		t.open(child)
+		children = append(children, t.open(child))
 	}
+	return children
 }
 
 // Direct replaces a node by one for each direction of a flow.
-func (t *Tree) Direct(n *Node, of Direction) {
+func (t *Tree) Direct(n *Node, of Direction) (children []*Node) {
 	t.remove(n)
 	for _, of.Sign = range []float64{-1, 1} {
 		child := *n
 		child.Directions = append(slices.Clip(n.Directions), of)
-		t.open(child)
+		children = append(children, t.open(child))
 	}
+	return children
 }
 
 // Ranges returns an area's in a node.
