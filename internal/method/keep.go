@@ -70,7 +70,9 @@ func worthHolding(b *branch, m *market) bool {
 // lossOfBaseFlows estimates what the areas could save by leaving them, from the price and the slope of each one's latest relaxed answer.
 func (r *Run) lossOfBaseFlows(m *market) float64 {
 	return m.with(m.chosen(func(a *area) bool { return called(a) && a.Known && a.Ties > 0 })).sum(func(a *area) (loss float64) {
-		movedMW := r.Coupling.Exports(a.Index, r.Base.FlowsMW).Minus(a.Latest.ExportsMW)[:a.Ties]
+		movedMW := table.Of(a.Ties, r.Coupling.Periods, func(i, t int) float64 { // The base may have no market flows yet.
+			return a.Ends[i].Sign*r.Base.FlowsMW[a.Ends[i].Tie][t] - a.Latest.ExportsMW[i][t]
+		})
 		offPrices := a.Terms.Multipliers.Minus(a.Latest.Multipliers)[:a.Ties]
 		for t, weight := range a.Penalty.Net {
 			loss += math.Pow(offPrices.Net(t)/float64(a.Ties)+weight*movedMW.Net(t), 2) / (2 * weight)
