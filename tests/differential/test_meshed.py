@@ -1,9 +1,12 @@
 from collections import Counter
 
 import pytest
+from tieline.reference.audit import audit
+from tieline.study import load_study
 
-from bench.rehearsal import build_negotiator
-from tests.differential.meshed import faults_among, meshed_trial, verdict
+from bench.rehearsal import Setting, build_negotiator, rehearse
+from tests.differential.meshed import MeshedDraw, faults_among, meshed_trial, verdict
+from tests.differential.trial import central_cost
 from tests.known_issues import expect, known_issue
 
 
@@ -22,8 +25,13 @@ def test_a_meshed_study_is_valid_cheap_and_rightly_priced(seed, tmp_path, negoti
 
 def test_the_best_units_get_their_cheapest_dispatch_behind_full_lines(tmp_path, negotiator):
     """The first agreement has those units, and is 27% too dear."""
-    findings = dict(meshed_trial(7038, tmp_path, negotiator, improve_for_s=150))
-    assert findings.keys() == {"published", "price"}, findings
+    MeshedDraw(7038).write(tmp_path)
+    setting = Setting(negotiator, floor=lambda *_: 1, floors_only=True, improve_for_s=150)
+    result = rehearse(study := load_study(tmp_path), setting).result
+    assert result
+    checked, least = audit(study, result, 0, None), central_cost(study)
+    assert not checked.violations
+    assert checked.cost == pytest.approx(least, rel=0.01)
 
 
 @pytest.mark.parametrize(("unknown", "faults"), [(5, set()), (6, {"unknown price"})])
