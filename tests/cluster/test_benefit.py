@@ -362,6 +362,6 @@ def test_flows_near_the_published_ones_give_a_gain_near_zero_in_a_loop(tmp_path,
                 [share * mw for mw in flows[tie]]
                 for tie, share in (("at-x", x_share), ("at-y", y_share))
             )
-            found = against(rig, x_mw, y_mw)
+            found = against(rig, x_mw, y_mw, start=f"2030-01-01T{HOURS * (x_share == 1):02}:00Z")
             assert not found["apart"]
             assert abs(found["gain"]) < 1e-3 * found["cost"], (x_share, y_share)

@@ -12,13 +12,14 @@ from tieline.area.model.plan import Plan
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.area.validator.physical import injections_at_mw
 from tieline.common.arrays import Bools, Floats
+from tieline.study.meshed import meshed_ties
 
 
 def loop_multipliers(term: Term) -> Floats | None:
     """[tie and then market flow, period from the term's first], with zeros for the ties and where
     they are not known. None if the law cost nothing."""
     run, first = term.published.brief, term.periods.start
-    if (noted := term.published.joint_multipliers) is None:
+    if not meshed_ties(run) or (noted := term.published.joint_multipliers) is None:
         return None
     table = np.where(_is_priced(term)[first:], noted[:, first - run.from_period :], 0)
     table[: len(run.ties)] = 0
@@ -46,4 +47,5 @@ def loop_costs(term: Term, baseline: Plan) -> Floats:
 
 
 def _is_priced(term: Term) -> Bools:
-    return np.asarray(np.isfinite([border.own_per_mwh for border in term.borders]).all(axis=0))
+    meshed = (term.borders[tie] for tie in meshed_ties(term.published.brief))
+    return np.asarray(np.isfinite([border.own_per_mwh for border in meshed]).all(axis=0))

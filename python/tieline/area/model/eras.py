@@ -81,6 +81,8 @@ class Eras(Generic[D]):
 
     def then(self, later: "Eras[D]", period: int) -> "Eras[D]":
         """With those from a period on."""
+        if self.begins[-1] < period and later.data == self.data[-1:]:  # as for most, in most runs
+            return self
         kept = [each for each in zip(self.begins, self.data, strict=True) if each[0] < period]
         later = later.since(period)
         new = zip([period, *later.begins[1:]], later.data, strict=True)
