@@ -65,6 +65,13 @@ def test_a_generator_uses_nothing_while_it_rests_after_a_trip(runs):
     assert left_mwh(tripped, first_plan(file), runs) == pytest.approx(100 + 3 * 150)
 
 
+def test_a_rest_that_was_measured_before_the_first_plan_counts_from_then():
+    """It stopped at -4, so the plan could and did start it at once."""
+    file = with_budget(700, COAL | {"committable": True, "min_down_time": 3, "shut_down_cost": 9})
+    told = file | {"x-events": {"units": {"coal": [unit(-4, 0, 0)]}}}
+    assert left_mwh(told, first_plan(told), [(4, 0)]) == pytest.approx(100)
+
+
 @RUNS
 def test_a_later_efficiency_does_not_change_what_an_outage_saved(runs):
     worse = with_budget(700, COAL | {"efficiency": 0.5}) | {"recorded_outages": out(0, 2)}

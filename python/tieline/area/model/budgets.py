@@ -39,10 +39,12 @@ def _outputs_mw(track: Track[State], facts: Facts[State], rules: UnitRules) -> d
     """The replay from each measurement to the next. One that has a unit off also tells of the
     periods since it stopped, and one that has it on of the period that has just ended."""
     heard = (each for each in facts.readings if each.period >= track.heard_from)
-    due = {max(each.period, track.period): each for each in sorted(heard, key=lambda r: r.at)}
+    due = {each.period: each for each in sorted(heard, key=lambda r: r.at)}
     state, planned, spans = track.state, track.planned, facts.outages
     real_mw: dict[int, float] = {}
-    for period, leg in (*_periods(track), (track.end, Leg[State].gap(1))):
+    unplanned = Leg[State].gap(1)
+    lead = ((period, unplanned) for period in range(min(due, default=track.period), track.period))
+    for period, leg in (*lead, *_periods(track), (track.end, unplanned)):
         if reading := due.get(period):
             later = (each for each in facts.outages if each.ends > reading.at)
             spans = [each._replace(begins=max(each.begins, reading.at)) for each in later]
@@ -53,7 +55,8 @@ def _outputs_mw(track: Track[State], facts: Facts[State], rules: UnitRules) -> d
         before = leg.opening or planned
         out_in = min((each.begins - period for each in spans if each.touches(period)), default=None)
         state = rules.after(state, before, leg, period, Trouble(out_in))
-        planned, real_mw[period] = rules.as_planned(before, leg), state.mw
+        if period >= track.period:
+            planned, real_mw[period] = rules.as_planned(before, leg), state.mw
     return real_mw
 
 
