@@ -55,4 +55,15 @@ I tried keeping the last commitment, and only dispatching it again, while its pr
 | 1% or 3% | It falls short. | |
 
 Over eleven versions with changes of 0.2%, the mean was still 2.9 s, since a failed try is paid on top. That did not justify a threshold and a baseline that errs towards a larger gain.
-What would help is a relaxation that keeps its columns and basis when demand changes and the first period drops out.
+
+A later try used a like area with 55 lines, on one core of a busy machine. A version took 3.1 to 5.3 s. Of a mean of 3.9 s, the cold relaxation
+was 2.3 s and the dive 0.8 s. Reading, building and checking were 0.8 s, which alone is nine minutes for the week.
+
+| Change, on three versions | The relaxation | |
+|---|---|---|
+| None | 1.9 to 3.1 s | |
+| A tolerance of 1e-5 or 1e-4, and not 1e-7 | 1.7 to 3.1 s | The plan is up to 0.003% dearer. |
+| The last version's energy prices as the first guess | 1.5 to 1.9 s, against 1.9 to 2.1 s | With fewer or shorter steps of the predictor it took up to 3.7 s. |
+| The first-order solver of a run's dives | 1.0 to 1.4 s | At fixed flows its dive ended 26 to 53 MW short. |
+
+None was kept. What would help is a relaxation that keeps its columns and basis when demand changes and the first period drops out.

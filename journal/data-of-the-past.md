@@ -27,3 +27,8 @@ A published scenario's data count too. That had been the objection, but its plan
 - **The data are apart from the tracks,** since a cyclic store has no track in its first plan.
 - **What a PyPSA store must take while it is out is not kept.** It needs a linear programme for each store, in every run.
 - Each era is written only up to its last number that changed, so an inflow that varies costs two numbers a period.
+
+## What it costs
+
+With 800 units and 192 periods, a worker reads a run's inputs in 0.11 s of processor time, where it took 0.08 s. The plan grows from 1.85 to 1.91 MB.
+A PyPSA area with units or stores to follow now opens its network once more in every run, which was not timed.

@@ -8,4 +8,4 @@
 
 **Cause.** A baseline without foresight needs a unit commitment for each version, and each begins cold.
 
-**Tried.** [The benefit over days](../benefit-over-days.md#time) has an attempt to keep the last commitment, and its numbers.
+**Tried.** [The benefit over days](../benefit-over-days.md#time) has the numbers of four attempts: the last commitment, the last prices, a looser tolerance and the first-order solver.

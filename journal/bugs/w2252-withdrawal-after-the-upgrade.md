@@ -16,4 +16,5 @@ says so. The operator who withdraws a level knows a better one.
 **Test.** `test_a_level_that_the_first_accounts_did_not_keep_must_be_measured`.
 
 The first script expects the run to commit at the planned level, and so cannot tell. That would need the plan from before
-the roll, which a gateway gives to its workers only for plans of a still older format.
+the roll, which a gateway gives to its workers only for plans of a still older format. The worker then takes its units' states from it, which would
+undo a later release's measurements. So it would need a second use of that plan, and a copy that the archive leaves alone.
