@@ -6,6 +6,7 @@ Each first version covers hours 0 to 8, and each later run opens at hour 11.
 from contextlib import nullcontext
 
 import pytest
+from tieline.area.model import as_recorded
 from tieline.area.validator import validate
 from tieline.study import InputError
 
@@ -192,3 +193,43 @@ def test_it_cannot_follow_an_earlier_measurement_through_the_lost_periods(hour, 
 def test_an_area_can_change_its_format_in_a_lapse(then, now):
     base = by_built_in_solver(inputs(then(), hour=0))
     assert by_built_in_solver(inputs(now(), base, 3, 8))
+
+
+def resting_unit():
+    """It has been off for an hour as the file begins, and needs six."""
+    stopped = {"unit_on_t0": 0, "power_output_t0": 0, "time_up_t0": 0, "time_down_t0": 1}
+    rest = {"time_down_minimum": 6, "startup": [{"lag": 6, "cost": 0}]}
+    units = {"g": unit_document(50, 100, 1, **rest, **stopped)}
+    return slow_unit() | {"thermal_generators": units, "demand": 0}
+
+
+def resting_generator():
+    file = network(0) | DAILY
+    stopped = {"committable": True, "up_time_before": 0, "down_time_before": 1, "min_down_time": 6}
+    file["generators"]["g"] |= {"p_nom": 100, "p_min_pu": 0.5, "marginal_cost": 1} | stopped
+    return file
+
+
+@pytest.mark.parametrize(
+    ("write", "solve"),
+    [
+        (resting_unit, by_built_in_solver),
+        (resting_generator, by_built_in_solver),
+        (resting_generator, by_own_model),
+    ],
+)
+def test_a_unit_has_rested_in_the_periods_that_a_first_run_keeps(write, solve):
+    plan = None
+    for first in 4, 4, 2, 3:
+        plan = solve(inputs(write(), plan, first, 0, 500), 50)
+        mw = plan.series["generators/g/p"] if plan.series else plan.thermal["g"].output_mw
+        assert mw.tolist() == pytest.approx([0] * 5 + [100] * 3)
+        assert validate(inputs(write(), plan, first + 1, 0, 500), plan).valid
+
+
+def test_an_earlier_releases_first_plan_is_checked_without_those_periods(monkeypatch):
+    with monkeypatch.context() as earlier:
+        earlier.setattr(as_recorded, "told_lapse", lambda file, *_: file)
+        plan = by_built_in_solver(inputs(resting_generator(), None, 2, 0, 500), 50)
+    assert plan.series["generators/g/p"].tolist() == [0] * 7 + [100]
+    assert validate(inputs(resting_generator(), None, 2, 0, 500), plan).valid

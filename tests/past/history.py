@@ -127,8 +127,8 @@ class History:
             stated: dict[str, object] = {
                 n: rng.uniform(0, s.capacity_mwh) for n, s in STORES.items()
             }
-            # A horizon to which no plan leads takes the file's counts as they stand.
-            least = 9 if opens - first > end and opens > self.file_start else 1
+            # A horizon to which no plan leads takes an earlier file's counts for its period 0.
+            least = 9 if opens - first > max(end, self.file_start) else 1
             for name, unit in UNITS.items():
                 mw = rng.choice([None, unit.least_mw + 20])
                 stated[name] = Standing(mw, rng.randint(least, 9))

@@ -12,6 +12,8 @@ PLANNED = "history/periods/planned"
 PERIODS_ON = "history/periods_on/"
 # In a run's working copy of the file: where units and stores really stand, if not as planned.
 REAL_STATE = "x-real_state"
+# And for how many periods its units have kept their stated state, if no plan leads to the run.
+LAPSE = "x-lapse"
 
 
 def counter_name(kind: str, item: str) -> str:

@@ -28,7 +28,7 @@ from tieline.area.model.gap_rules import SKIPPED_DAY, Standing, across_gap, peri
 from tieline.area.model.plan import IDLE_MW
 from tieline.area.model.track import State
 from tieline.common.arrays import Bools, Floats
-from tieline.common.pypsa_plans import PLANNED, REAL_STATE, counter_name
+from tieline.common.pypsa_plans import LAPSE, PLANNED, REAL_STATE, counter_name
 from tieline.common.solver_interface import GAP
 from tieline.study.errors import FieldError
 
@@ -40,6 +40,7 @@ SUBJECT = "subject"
 CYCLIC = "cyclic"  # They lack this too, which marks the periods in which a store was cyclic.
 # Marks a plan whose run has corrected the counters that such a plan left.
 RECOUNTED = "history/periods/recounted"
+_HELD = {f"history/{kind}" for kind in ("exists", "level", "cycle", CYCLIC)}
 
 
 class History:
@@ -71,6 +72,12 @@ class History:
         real = area.file.get(REAL_STATE, {})
         self._real: dict[str, dict[str, Any] | None] = real.get("units", {})
         self._counted_on = {name: self._count_on(name) for name in file.generators}
+        is_unplanned = (
+            each.committable and f"generators/{name}/p" not in self.latest
+            for name, each in file.generators.items()
+        )
+        self.lapse = area.file.get(LAPSE, 0) if recounts and any(is_unplanned) else 0
+        self._has_recounted |= self.lapse > 0  # Earlier releases left out those periods.
         self.after_gap: dict[str, Standing] = {}  # by committable generator
         self.latest |= real.get("levels", {})
         for name, state in self._real.items():
@@ -210,7 +217,7 @@ class History:
         if name in self._new:
             return -(generator.down_time_before or _FOR_EVER) - self._area.from_period
         if f"{item}/p" not in self.latest:
-            return stated
+            return stated + int(np.sign(stated)) * self.lapse
         return int(_counted_on(stated, self._area.past.get(f"{item}/status", [1]))[-1])
 
     def has_just_switched(self, name: str) -> bool:
@@ -225,7 +232,7 @@ class History:
         begins = self._length - int(np.logical_and.accumulate(counts[::-1] != 0).sum())
         states = [*map(_state, counts[begins:].tolist(), mw[begins:].tolist())]
         stated = stated_state(generator)
-        if len(states) == self._length == self._planned:  # They began as the file says.
+        if 0 < len(states) == self._length == self._planned:  # They began as the file says.
             states.insert(0, stated)
         return states or [_state(held, self.latest.get(f"{item}/p", stated.mw))]
 
@@ -285,7 +292,7 @@ class History:
             kind, last = series.rpartition("/")[0], self._last(series)
             if kind == "history/periods_on" and last:
                 yield series, _counted_on(int(last), zeros)
-            elif kind in ("history/exists", "history/level", "history/cycle", f"history/{CYCLIC}"):
+            elif kind in _HELD or series == RECOUNTED:  # A plan with that mark has it to its end.
                 yield series, zeros + last
             elif kind.startswith("history/") and self._past(series).any():
                 yield series, zeros  # A series that a plan lacks loses its past.

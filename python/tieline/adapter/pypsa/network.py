@@ -82,10 +82,10 @@ def _carried_over(
     """The initial conditions that the past replaces. A component that is new keeps its own."""
     item, latest = f"{kind}/{name}", history.latest
     match component:
-        case Generator() if f"{item}/p" in latest:
+        case Generator() if f"{item}/p" in latest or (component.committable and history.lapse):
             on = history.periods_on(name, component)
             times = {"up_time_before": max(on, 0), "down_time_before": max(-on, 0)}
-            return {"p_init": latest[f"{item}/p"]} | times
+            return {"p_init": history.output_before(f"{item}/p", component)} | times
         case Link() if f"{item}/p" in latest:
             return {"p_init": latest[f"{item}/p"]}
         case StorageUnit() if f"{item}/state_of_charge" in latest:

@@ -6,7 +6,7 @@ from dataclasses import replace
 from tieline.area.model.openings import unit_state
 from tieline.area.model.plan import Initial, Plan, StoreAccount
 from tieline.area.model.track import State, Tracks
-from tieline.common.pypsa_plans import REAL_STATE
+from tieline.common.pypsa_plans import LAPSE, REAL_STATE
 from tieline.study import AreaFile, OwnFile
 from tieline.study.times import hours
 from tieline.v1.border_pb2 import Brief
@@ -51,6 +51,14 @@ def _in_real_states(file: AreaFile, states: Mapping[str, State], first: int) -> 
         }
         units[name] = unit.model_copy(update=conditions)
     return file.model_copy(update={"thermal_generators": units}) if states else file
+
+
+def told_lapse(file: AreaFile | OwnFile, record: Initial, first: int) -> AreaFile | OwnFile:
+    """A first plan has no series for its kept periods, from which PyPSA's solver could count."""
+    begins = next((begins for begins, stop in record.gaps if stop == first), first)
+    if not (isinstance(file, OwnFile) and file.solver == "pypsa") or record.carried:
+        return file
+    return replace(file, document=file.document | {LAPSE: first - begins})
 
 
 def _told_real_state(file: OwnFile, record: Initial, first: int) -> OwnFile:

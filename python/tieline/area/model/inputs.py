@@ -124,6 +124,7 @@ class AreaInputs:
             base = lapse.through_a_lapse(name, stated, brief, base, record, planned * has_plan)
             base = lapse.with_flows(base, kept_flows, brief.periods)
             record = base.initial or record
+        file = as_recorded.told_lapse(file, record, brief.from_period)
         if made:
             record = as_recorded.as_it_began(record, made, file, brief, stored=stored)
         elif not is_reader:
