@@ -50,7 +50,6 @@ class Dispatcher:
         self._own_price = typical_price(problem.units)
         self._units, self.origin = Commitment(problem, self._fleet), origin
         self._has_begun = False
-        self._is_near = False  # Its solves only revise the prices of a plan with many stores.
         self._coupling: Coupling
         self._terms: Terms
 
@@ -73,7 +72,6 @@ class Dispatcher:
         twin._problem = replace(own, ties=tuple(ties), market_flows=flows)
         if self._has_begun:
             twin.origin, twin._has_begun = self._coupling, False
-            twin._is_near = own.has_many_stores
         return twin
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
@@ -139,7 +137,7 @@ class Dispatcher:
 
     def _dispatch(self) -> None:
         """Solve with the known moves. Each pass only adds to the programme, so this ends."""
-        is_feasible, is_again = False, self._is_near
+        is_feasible = is_again = False
         while self._choose() or not is_feasible:
             self._optimise(is_again=is_again)
             is_feasible, is_again = self._watch(), True
