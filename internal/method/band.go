@@ -26,11 +26,20 @@ func (r *Run) mayFollow(a *area) bool {
 	return a.StandIn && a.Band.Offered && r.Budget.dearToCall(a.Index) && !r.BandFailed[a.Index]
 }
 
-// pricesInBand reports whether a lone slow area's band shapes its stand-in. It shows where a scarce hour ends the area's supply,
+// pricesInBand reports whether a slow area's band shapes its stand-in. It shows where a scarce hour ends the area's supply,
 // as no borrowed slope would. Bands are too steep for two neighbours to find their trade by.
 func (b *branch) pricesInBand(a *area) bool {
 	r := b.run
-	return a.Plan != nil && r.mayFollow(a) && !a.IntegerOnly && !a.ByRounds && !a.meshed() && len(b.Market.chosen(standIn)) == 1
+	return a.Plan != nil && r.mayFollow(a) && !a.IntegerOnly && !a.ByRounds && !a.meshed() && !b.Market.bordersStandIn(a)
+}
+
+func (m *market) bordersStandIn(a *area) bool {
+	for i := range a.Ties {
+		if other, _ := m.neighbour(a, i); other.StandIn {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *branch) hasPricedInBand(a *area) bool {

@@ -55,6 +55,27 @@ func TestOnlySlowNeighboursWithoutBandsAreHeldToTheirTargetsByAPremium(t *testin
 	}
 }
 
+func TestSlowAreasPriceInTheirBandsUnlessTheyAreNeighbours(t *testing.T) {
+	d := bandDay.withBands()
+	d.areas = 6
+	grid, _ := d.study(0)
+	for _, other := range grid.Areas[1:] {
+		grid, fleets := d.study(0)
+		m, priced := d.trial(t, Problem{Grid: grid}, fleets).withoutImproving(), false
+		m.traders[other].takes = each(slowCall)
+		m.answers = func(call Call) bool {
+			priced = priced || call.Task.InBand && call.Task.GetPrice() != nil
+			return true
+		}
+		joins := func(tie *pb.Tie) bool {
+			return tie.FromArea == "0" && tie.ToArea == other || tie.FromArea == other && tie.ToArea == "0"
+		}
+		if m.version(); priced == slices.ContainsFunc(grid.Ties, joins) {
+			t.Errorf("with 0 and %s slow, pricing in a band is %v", other, priced)
+		}
+	}
+}
+
 func TestAQuickEngineMakesEveryPlanItself(t *testing.T) {
 	grid, fleets := fourEnginesDay.withBands().study(0)
 	m := fourEnginesDay.trial(t, Problem{Grid: grid}, fleets)
