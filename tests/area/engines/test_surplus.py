@@ -1,4 +1,4 @@
-"""A surplus that no decision near its period can remove."""
+"""A surplus that no decision near its period can remove, and a lack that shedding would hide."""
 
 from dataclasses import replace
 from unittest.mock import Mock, patch
@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.search_settings import SearchSettings
-from tieline.solvers.problem import AreaProblem, Startup, TieEnd, Unit
+from tieline.solvers.problem import AreaProblem, Need, Relief, Startup, TieEnd, Unit
 from tieline.v1.border_pb2 import ConfirmTask, Task
 
 PERIODS, NOON = 8, 2
@@ -56,3 +56,22 @@ def test_a_large_area_stops_a_slow_unit_once_the_premium_pays_for_it(
     plan = engine.nearest_plan(terms, np.repeat([[False], [True]], PERIODS, axis=1), task, np.inf)
     assert np.abs(plan.exports_mw).sum() == pytest.approx(surplus_mw, abs=1e-3)
     assert not plan.shortfall.any()
+
+
+@pytest.mark.parametrize("dispatched_unit_periods", [0, 9600])
+def test_a_large_area_starts_a_unit_rather_than_shed_to_meet_its_targets(
+    dispatched_unit_periods: int,
+) -> None:
+    """The slow unit alone lacks 3 MW. To shed them costs 15,000, and the quick unit about 70."""
+    demand_mw = np.where(np.arange(PERIODS) == NOON, 123.0, 120)
+    shedding = Relief("shed_mw", Need.DEMAND, demand_mw, 5000)
+    area = replace(sunny_area(), demand_mw=demand_mw, reliefs=(shedding,))
+    settings = SearchSettings(large_fleet_units=0, dispatched_unit_periods=dispatched_unit_periods)
+    with patch("tieline.area.engines.builtin_engine.build_problem", return_value=area):
+        engine = BuiltinEngine(Mock(), "default", settings)
+    zeros = [0] * PERIODS
+    task = ConfirmTask(targets_mw=zeros, multipliers=zeros, premiums=[10_000] * PERIODS)
+    terms = engine.terms.exact(Task(confirm=task, typical_price=10))
+    plan = engine.nearest_plan(terms, np.repeat([[False], [True]], PERIODS, axis=1), task, np.inf)
+    assert not plan.sheds
+    assert np.abs(plan.exports_mw).sum() == pytest.approx(0, abs=1e-3)

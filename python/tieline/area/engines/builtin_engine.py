@@ -397,8 +397,8 @@ def _worth_a_search(diver: Diver, node: Node, task: ConfirmTask) -> Bools:
     """
     off_mw, settings = np.abs(node.solution.exports_mw - diver.terms.targets_mw), diver.settings
     is_short = node.solution.shortfall_mw > NOISE_MW
-    if diver.problem.market_flows is None:
-        return diver.misses(node)
+    if diver.problem.market_flows is None:  # A high premium turns a miss into shedding.
+        return diver.misses(node) | (diver.large & (diver.shedding_costs(node) > 0))
     if task.seed >= settings.patient_tries:
         return np.asarray(diver.misses(node) | (off_mw > settings.market_flow_miss_mw).any(axis=0))
     far = off_mw[: len(diver.problem.ties)].sum(axis=0) > settings.network_miss_mw

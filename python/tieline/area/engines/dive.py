@@ -14,8 +14,8 @@ from tieline.area.engines.patience import WIDEST_GAP
 from tieline.area.engines.rounding import Rounder, idles_free
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.area.model.stretch import NOISE, Stretch, fractional, stretches
-from tieline.common.arrays import Bools
-from tieline.solvers.problem import AreaProblem
+from tieline.common.arrays import Bools, Floats
+from tieline.solvers.problem import AreaProblem, Need
 from tieline.solvers.relaxation import (
     OFF,
     ON,
@@ -139,6 +139,14 @@ class Diver:
         """The periods in which the area is short, or off its targets."""
         off_mw, ties = np.abs(node.solution.exports_mw - self.terms.targets_mw), self.problem.ties
         return np.asarray(off_mw[: len(ties)].sum(axis=0) + node.solution.shortfall_mw > NOISE_MW)
+
+    def shedding_costs(self, node: Node) -> Floats:
+        """What the area pays in each period for demand that it does not serve."""
+        costs = np.zeros(self.problem.periods)
+        for row, relief in enumerate(self.problem.reliefs):
+            mw = node.solution.relief_mw[row]
+            costs += (relief.need == Need.DEMAND) * relief.price * mw * (mw > NOISE_MW)
+        return costs
 
     def advance(self, node: Node, least_mw: float = 0, *, may_end_short: bool = False) -> Node:
         """Fix every unit of at least this size. The smaller ones stay free to make up for it.

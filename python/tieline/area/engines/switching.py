@@ -33,9 +33,8 @@ def switch_units(diver: Diver, best: Node) -> Node:
     for _ in range(diver.settings.switching_steps):
         if not (node.solution.unit_prices and diver.may_dispatch):
             break
-        trials.append(
-            _Trial(node.solution.on > 0.5, node.solution.unit_prices, search.penalties(node))
-        )
+        penalties = search.penalties(node) + diver.shedding_costs(node)
+        trials.append(_Trial(node.solution.on > 0.5, node.solution.unit_prices, penalties))
         on = search.step(trials, best.solution.on > 0.5, diver.negligible(best))
         if any(np.array_equal(on, trial.on) for trial in trials):
             break
