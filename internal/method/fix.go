@@ -2,6 +2,7 @@ package method
 
 import (
 	"math"
+	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
@@ -46,7 +47,7 @@ func (f *fixing) step(b *branch) event {
 	r, s := b.run, b.run.Settings.Fix
 	if f.Cancelling.Lacks != nil {
 		f.chooseRoundings(b)
-	} else if !f.leavesSmallUnits(r.Settings) && f.cancelsErrors(b) {
+	} else if r.Settings.freeBelowMW(f.Rung) > r.Settings.Spikes.LargeMW && f.cancelsErrors(b) {
 		return pending
 	}
 	if b.Market.clear(); f.Repriced > 0 && bandsCannotFollow(b) {
@@ -96,24 +97,16 @@ func (f *fixing) step(b *branch) event {
 		})
 	}
 	b.Market.clear()
-	if fixed := f.repricedRung(); fixed > 0 && closes(b) && fixesBriskly(b) { // A clearing under these weights would scatter the prices.
-		firmSpikes(b, s.RungsMW[min(fixed, len(s.RungsMW))-1])
+	if closes(b) && fixesBriskly(b) { // Only now, since a clearing under these weights would scatter the prices.
+		firmSpikes(b, r.Settings.freeBelowMW(min(before, len(s.RungsMW))))
 	}
 	b.ask(func(a *area) *pb.Task { return f.task(b, a) })
 	return pending
 }
 
-// repricedRung is the highest whose units are fixed before the round that is being opened.
-func (f *fixing) repricedRung() int {
-	if f.Repriced == 0 {
-		return f.RungBelow
-	}
-	return f.Rung
-}
-
-// leavesSmallUnits reports whether the latest rung has fixed all that are large enough to be marginal in a price spike.
-func (f *fixing) leavesSmallUnits(s *Settings) bool {
-	return f.Rung > 0 && (f.Rung > len(s.Fix.RungsMW) || s.Fix.RungsMW[f.Rung-1] <= s.Spikes.LargeMW)
+// freeBelowMW is the size from which a rung has fixed the units, in a grid of real size.
+func (s *Settings) freeBelowMW(rung int) float64 {
+	return slices.Concat([]float64{math.Inf(1)}, s.Fix.RungsMW, []float64{0})[rung]
 }
 
 // worthRepricing reports whether the market has yet to make up for the latest decisions, and still can.
@@ -136,6 +129,9 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 		most = r.Settings.Improve.MostRepricing
 	}
 	calm := unrest <= tolerance && (f.Repriced > 0 && hasRoom(b) || !b.Market.short())
+	if fixesInASpike(b) && r.Settings.freeBelowMW(f.Rung) >= r.Settings.Spikes.LargeMW {
+		calm = false // The estimate misses what the areas lean on there, until the weights are firm.
+	}
 	return f.Rung <= len(s.RungsMW) && !calm && f.Repriced < most && r.Budget.affords(s.RoundsPerRepricing*(f.Repriced+1))
 }
 
@@ -155,13 +151,25 @@ func hasRoom(b *branch) bool {
 // rounds of repricing leave.
 func fixesBriskly(b *branch) bool { return b.Market.large() && hasRoom(b) }
 
+// fixesInASpike also asks for a spike that lifts the prices of most areas. One area's load pocket is not worth the others' rounds.
+func fixesInASpike(b *branch) bool {
+	m := b.run.Equilibrium.Market
+	if !fixesBriskly(b) || !b.run.isSpike(m.largestPrice()) {
+		return false
+	}
+	usual := table.Row(m.coupling.Periods, func(t int) float64 {
+		return median(table.Each(m.Areas, func(a *area) float64 { return math.Abs(a.meanPrice(t)) }))
+	})
+	return slices.Max(usual) > m.settings.Close.CalmPrices*m.TypicalPrice
+}
+
 // climb goes on to a further rung. When time is short it goes as far as the remaining rounds demand.
 func (f *fixing) climb(b *branch) {
 	if f.Stride++; f.Repriced > 0 && !hasRoom(b) || f.Turns.Taken > 0 || b.Attempt.Number > 0 && b.Attempt.Move == nil {
 		f.Stride = 1
 	}
 	s := b.run.Settings.Fix
-	if fixesBriskly(b) && f.leavesSmallUnits(b.run.Settings) && b.run.isSpike(b.Market.largestPrice()) {
+	if fixesInASpike(b) && b.run.Settings.freeBelowMW(f.Rung) <= b.run.Settings.Spikes.LargeMW {
 		f.Stride = min(f.Stride, 2) // Only bids would make up for the last rung's error there.
 	}
 	remaining := len(s.RungsMW) + 1 - f.Rung

@@ -76,9 +76,9 @@ type Settings struct {
 	// Spikes is for the roundings whose errors cancel. See journal/cancelling-errors.md.
 	Spikes struct {
 		Tolerance      float64   `is:"1.5e-3"`      // that the errors must be worth, for another round of roundings
-		LargeMW        float64   `is:"150"`         // from this rung on, only small units are free
-		FirmShare      float64   `is:"0.5"`         // of the largest free unit, over which the weights in a spike are to double its price
-		Firming        float64   `is:"10"`          // of a weight there in one round, since the first targets are rough
+		LargeMW        float64   `is:"150"`         // a smaller unit is hardly marginal in a spike, and is not rounded again
+		FirmShare      float64   `is:"0.8"`         // of the largest free unit, over which the weights in a spike are to double its price
+		Firming        float64   `is:"4"`           // of a weight there in one round, since the first targets are rough
 		Fading         float64   `is:"0.5"`         // of those weights with each period from it, since ramps join them
 		FirmMW         float64   `is:"30"`          // over which an area's price doubles once its large units are fixed
 		ZoneSpread     float64   `is:"0.1"`         // of a spike, within which neighbours share a zone

@@ -67,7 +67,8 @@ func firmSpikes(b *branch, freeUnitMW float64) {
 // shown what they can make up for. Only a lack whose price keeps rising is then worth that round.
 func (f *fixing) cancelsErrors(b *branch) bool {
 	r, m, c := b.run, b.Market, &f.Cancelling
-	if c.Weighed || f.Below == nil || f.Rung > len(r.Settings.Fix.RungsMW) || f.Turns.Taken > 0 || b.Attempt.Move != nil || !closes(b) || r.Budget.late() {
+	leastMW := r.Settings.freeBelowMW(f.Rung)
+	if c.Weighed || f.Below == nil || leastMW < r.Settings.Spikes.LargeMW || f.Turns.Taken > 0 || b.Attempt.Move != nil || !closes(b) || r.Budget.late() {
 		return false
 	}
 	c.Weighed = true
@@ -86,7 +87,7 @@ func (f *fixing) cancelsErrors(b *branch) bool {
 		asked.Terms.Multipliers = f.withoutRise(b, a, a.Terms.Multipliers, 1)
 		task := &pb.FixTask{
 			Terms: asked.terms(), Seed: uint32(b.Attempt.Number), Release: true,
-			LeastUnitMw: r.Settings.Fix.RungsMW[f.Rung-1] * m.unitScale(), Share: float64(f.Rung) / float64(len(r.Settings.Fix.RungsMW)+1),
+			LeastUnitMw: leastMW * m.unitScale(), Share: float64(f.Rung) / float64(len(r.Settings.Fix.RungsMW)+1),
 		}
 		return &pb.Task{FromState: f.Below[a.Index].State, ExpectedResidual: new(a.Residual), Kind: &pb.Task_Fix{Fix: task}}
 	})
