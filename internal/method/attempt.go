@@ -101,10 +101,10 @@ func (r *Run) attemptsAreDear() bool {
 	return r.Budget.dear() || len(r.Names) > r.Settings.Offers.MostAreas
 }
 
-// sideAttempts is zero among many areas. Each would take as much processor time and memory as the first attempt, and one area's
-// luck is lost in the others' bad luck.
+// sideAttempts is zero among many areas, and in a large mesh. Each would take as much processor time and memory as the first attempt,
+// and one area's luck is lost in the others' bad luck.
 func (r *Run) sideAttempts() int {
-	if len(r.Names) > r.Settings.Offers.MostAreas {
+	if len(r.Names) > r.Settings.Offers.MostAreas || r.Coupling.Meshed() && r.descendsQuickly() {
 		return 0
 	}
 	return r.Settings.Improve.SideAttempts
