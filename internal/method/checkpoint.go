@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -43,7 +44,7 @@ func (r *Run) Checkpoint() []byte {
 	markets := len(r.Branches) + 1
 	if markets*cells*marketCellBytes <= mostWholeBytes && (r.tooManyMarkets == 0 || markets < r.tooManyMarkets) {
 		if whole := encode(r); len(whole) <= mostWholeBytes {
-			return compressed(whole, flate.NoCompression)
+			return r.compressed(whole, flate.NoCompression)
 		}
 		r.tooManyMarkets = markets
 	}
@@ -51,7 +52,7 @@ func (r *Run) Checkpoint() []byte {
 }
 
 func (r *Run) smallCheckpoint() []byte {
-	if small := compressed(encode(r.essentials()), flate.BestSpeed); len(small) <= mostBytes || r.Equilibrium == nil {
+	if small := r.compressed(encode(r.essentials()), flate.BestSpeed); len(small) <= mostBytes || r.Equilibrium == nil {
 		return small
 	}
 	return r.leastCheckpoint()
@@ -70,15 +71,25 @@ func (r *Run) leastCheckpoint() []byte {
 	for _, a := range run.Equilibrium.Market.chosen(called) {
 		a.Curve, a.Firmness = point{}, nil
 	}
-	return compressed(encode(run), flate.BestSpeed)
+	return r.compressed(encode(run), flate.BestSpeed)
 }
 
-func compressed(encoded []byte, level int) []byte {
-	checkpoint := bytes.NewBufferString(checkpointFormat)
-	compressor, _ := flate.NewWriter(checkpoint, level) // The level is valid.
-	_, _ = compressor.Write(encoded)                    // A buffer takes everything.
-	_ = compressor.Close()
-	return checkpoint.Bytes()
+// compressed has the leader's other events wait less, by working on several parts at once. Those that are flushed make one stream with the last.
+func (r *Run) compressed(encoded []byte, level int) []byte {
+	const partBytes = 512 << 10
+	parts := slices.Collect(slices.Chunk(encoded, partBytes))
+	r.Coupling.Each(len(parts), func(n int) {
+		var part bytes.Buffer
+		compressor, _ := flate.NewWriter(&part, level) // The level is valid.
+		_, _ = compressor.Write(parts[n])              // A buffer takes everything.
+		if n+1 < len(parts) {
+			_ = compressor.Flush()
+		} else {
+			_ = compressor.Close()
+		}
+		parts[n] = part.Bytes()
+	})
+	return slices.Concat(append([][]byte{[]byte(checkpointFormat)}, parts...)...)
 }
 
 // Restore continues from a Checkpoint. After a whole one, the calls that were open then are open again.

@@ -160,10 +160,16 @@ func (m *market) sum(term func(*area) float64) (sum float64) {
 	return sum
 }
 
-func (m *market) sumOverPeriods(term func(a *area, t int) float64) float64 {
-	return m.sum(func(a *area) float64 {
-		return floats.Sum(table.Row(m.coupling.Periods, func(t int) float64 { return term(a, t) }))
+// sumOverPeriods takes several areas at once, so the term must change nothing.
+func (m *market) sumOverPeriods(term func(a *area, t int) float64) (sum float64) {
+	byArea := make([]float64, len(m.Areas))
+	m.coupling.Each(len(byArea), func(n int) {
+		byArea[n] = floats.Sum(table.Row(m.coupling.Periods, func(t int) float64 { return term(m.Areas[n], t) }))
 	})
+	for _, own := range byArea {
+		sum += own
+	}
+	return sum
 }
 
 func (m *market) sumOverEnds(term func(a *area, i, t int) float64) float64 {
