@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
@@ -17,6 +18,8 @@ type firming struct {
 	// By period: how far the areas were from their targets at the last mark, and the marks in a row that have brought them little nearer, or left one short.
 	MarkedMW []float64
 	Stalls   []int
+	// Answers has each area's while its curve is fitted to them, or is nil.
+	Answers []recentAnswers
 	// Confirming says that the areas have been asked for their plans.
 	Confirming, Agreed bool
 }
@@ -32,6 +35,7 @@ type firmingSettings struct {
 	Stalls       int     `is:"4"`    // in a row, after which it may lack a unit. Before that it mostly has only far to go
 	ShortStalls  int     `is:"2"`    // after which a shortfall is left to the validator
 	MostRounds   int     `is:"80"`   // in whose second half the areas may confirm from further away
+	FittedRounds int     `is:"24"`   // in which the curves of large networks are fitted to secants
 	Premium      float64 `is:"10"`   // usual prices, for a MW off target in their plans
 }
 
@@ -115,10 +119,28 @@ func (f *firming) ask(b *branch, offMW []float64) {
 	for _, a := range areas {
 		m.rescale(a, func(t int) float64 { return growth[t] })
 	}
-	m.clear()
+	f.clear(b)
 	b.askOnly(called, func(a *area) *pb.Task {
 		return &pb.Task{Kind: &pb.Task_Settle{Settle: &pb.SettleTask{Terms: a.terms(), Stalled: stalled[a.Index]}}}
 	})
+}
+
+// clear takes plain curves after the first rounds. A period that is still open then may lack a unit, and fitted ones would send its prices up at once.
+func (f *firming) clear(b *branch) {
+	m := b.Market
+	if b.StageRounds == 0 || b.StageRounds > m.settings.Firm.FittedRounds || !b.firmsToPlans() {
+		f.Answers = nil
+		m.clear()
+		return
+	}
+	if f.Answers == nil {
+		f.Answers = make([]recentAnswers, len(m.Areas))
+	}
+	for _, a := range m.chosen(m.steers) {
+		f.Answers[a.Index] = f.Answers[a.Index].then(a.Latest)
+	}
+	curves := m.fittedCurves(f.Answers, make([]bool, m.coupling.Periods))
+	m.clearWithin(func(a *area) coupling.Curve { return curves[a.Index] }, nil)
 }
 
 // offMW has, for each period, how far any area is from a target.

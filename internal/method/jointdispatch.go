@@ -55,6 +55,8 @@ type jointDispatch struct {
 	Market  *market
 	Windows *windows
 	Areas   []*dispatchedArea
+	// Answers has each area's, for as long as the windows are along ridges.
+	Answers []recentAnswers
 	// ClearingMW is, by period, how far the flows still moved in the last pass of a clearing.
 	ClearingMW []float64
 	// Rounds counts those that have been opened.
@@ -88,7 +90,7 @@ func startJointDispatch(b *branch) *jointDispatch {
 		return nil
 	}
 	d := &jointDispatch{Market: m.copy(), Began: r.Budget.Left, ManyTies: r.Budget.ManyTies, RanAway: make([]bool, r.Coupling.Periods)}
-	d.Market.FlowsMW, d.Market.RampRents = r.Best.FlowsMW, nil
+	d.Market.FlowsMW, d.Market.RampRents, d.Answers = r.Best.FlowsMW, nil, make([]recentAnswers, len(m.Areas))
 	for i, a := range m.Areas {
 		d.Market.Areas[i] = b.dispatchedFrom(a)
 		d.Areas = append(d.Areas, newDispatchedArea(m, d.Market.Areas[i], a.Ties > 0 && !r.isHeld(i)))
@@ -169,7 +171,7 @@ func (d *jointDispatch) ask(b *branch) {
 func (d *jointDispatch) clear() {
 	const mostPasses = 8
 	m := d.Market
-	c, curves := m.coupling, m.fittedCurves(func(a *area) []point { return d.Areas[a.Index].Answers }, d.RanAway)
+	c, curves := m.coupling, m.fittedCurves(d.Answers, d.RanAway)
 	m.FlowsMW, m.RampRents = c.Clear(curves, m.FlowsMW, m.RampRents)
 	d.ClearingMW = make([]float64, c.Periods)
 	hasRamps := slices.ContainsFunc(c.Ties, func(tie coupling.Tie) bool { return !math.IsInf(slices.Min(tie.RampMW), 1) })
@@ -226,8 +228,8 @@ func (d *jointDispatch) absorb(b *branch) {
 	for n, own := range d.Areas {
 		a := d.Market.Areas[n]
 		own.Leverage = d.Market.leverage(a)
-		if own.Answers = append([]point{a.Latest}, own.Answers[:min(len(own.Answers), mostSecants)]...); a.Quotes == nil {
-			own.Answers = nil
+		if d.Answers[n] = d.Answers[n].then(a.Latest); a.Quotes == nil {
+			d.Answers[n] = nil
 		}
 	}
 	agreed := d.periodsIn(exactlyMW, func(own *dispatchedArea, t int) bool { return own.isExact(t, leastShare*typical) })

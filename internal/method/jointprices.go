@@ -20,9 +20,6 @@ type dispatchedArea struct {
 	Short               []bool
 	Leverage            table.Table
 
-	// Answers has its last few, latest first, for as long as its curve is fitted to them.
-	Answers []point
-
 	// MeanOff is over the present span, and Ranges are those of its prices in that and the last.
 	MeanOff point
 	Ranges  [2]priceRange

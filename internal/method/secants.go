@@ -33,14 +33,21 @@ type secants struct {
 	size                   float64
 }
 
-// fittedCurves takes each area's last answers, latest first, which it may have only while it has quotes. Some periods are left as they are.
-func (m *market) fittedCurves(answers func(*area) []point, leftOut []bool) []coupling.Curve {
+// recentAnswers are those of an area that steers, latest first. With none, its curve stays as it is.
+type recentAnswers []point
+
+func (answers recentAnswers) then(latest point) recentAnswers {
+	return append(recentAnswers{latest}, answers[:min(len(answers), mostSecants)]...)
+}
+
+// fittedCurves lays the areas' curves along the ridges that their answers show, and then fits them to the secants, except in some periods.
+func (m *market) fittedCurves(answers []recentAnswers, leftOut []bool) []coupling.Curve {
 	c, curves, changes := m.coupling, make([]coupling.Curve, len(m.Areas)), make([][]secants, len(m.Areas))
 	c.Each(len(curves), func(n int) {
-		a := m.Areas[n]
-		if curves[n] = m.windowCurve(a); len(answers(a)) > 1 {
-			changes[n] = secantsOf(answers(a), a.weights())
-			curves[n].Valleys = make([]table.Table, c.Periods)
+		a, own := m.Areas[n], answers[n]
+		quotes := table.Each(own[:min(len(own), mostQuotes)], func(p point) table.Table { return p.Multipliers[:a.Ties] })
+		if curves[n] = m.alongRidges(m.curve(a), quotes); len(own) > 1 {
+			changes[n], curves[n].Valleys = secantsOf(own, a.weights()), make([]table.Table, c.Periods)
 		}
 	})
 	c.Each(c.Periods, func(t int) {
