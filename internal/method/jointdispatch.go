@@ -63,7 +63,7 @@ type jointDispatch struct {
 	Rounds int
 	// ManyTies says that rounds are dear, and that some of the many rows are always on the move.
 	ManyTies bool
-	// RanAway marks the periods in which a multiplier has kept climbing. The rounds do not wait for those, nor hasten their climb.
+	// RanAway marks the periods in which a multiplier has kept climbing. They count as short, and their curves are not fitted.
 	RanAway []bool
 	// LastRound is set once enough prices are known.
 	LastRound int
@@ -253,10 +253,8 @@ func (d *jointDispatch) absorb(b *branch) {
 			own.noteRises(d.Windows.Earlier[n].Multipliers)
 		}
 	}
+	d.noteRunaways(typical)
 	d.Short = d.shortPeriods(typical)
-	for t := range d.RanAway {
-		d.RanAway[t] = d.RanAway[t] || d.runsAway(t, typical)
-	}
 	for _, own := range d.Areas {
 		if !own.Called {
 			continue
@@ -284,22 +282,28 @@ func (d *jointDispatch) span() int {
 
 // shortPeriods says in which of them the prices may rest on a shortfall.
 func (d *jointDispatch) shortPeriods(typical float64) []bool {
-	served := d.periodsIn(math.Inf(1), (*dispatchedArea).isServed)
+	isServed := func(own *dispatchedArea, t int) bool { return own.isServed(t) && !d.RanAway[t] }
+	served := d.periodsIn(math.Inf(1), isServed)
 	if slices.Contains(served, false) {
 		served = d.periodsIn(math.Inf(1), func(own *dispatchedArea, t int) bool {
-			return own.isServed(t) && table.Table{own.Prices.Column(t)}.Largest() <= shortfallPrices*typical
+			return isServed(own, t) && table.Table{own.Prices.Column(t)}.Largest() <= shortfallPrices*typical
 		})
 	}
 	short := make([]bool, len(served))
 	for t := range served {
-		short[t] = slices.Contains(served[max(t-rampingPeriods, 0):min(t+rampingPeriods+1, len(served))], false) || d.runsAway(t, typical)
+		short[t] = slices.Contains(served[max(t-rampingPeriods, 0):min(t+rampingPeriods+1, len(served))], false)
 	}
 	return short
 }
 
-func (d *jointDispatch) runsAway(t int, typical float64) bool {
-	return d.ManyTies && slices.ContainsFunc(d.called(), func(own *dispatchedArea) bool { return own.runsAway(t, typical) }) &&
-		slices.ContainsFunc(d.called(), func(own *dispatchedArea) bool { return own.MeanOff.ExportsMW.Exceeds(t, lawsSlackMW) })
+// noteRunaways keeps a period marked for as long as it misses the loop law, since its multipliers climb far more slowly once it is.
+func (d *jointDispatch) noteRunaways(typical float64) {
+	areas := d.called()
+	for t, was := range d.RanAway {
+		climbs := slices.ContainsFunc(areas, func(own *dispatchedArea) bool { return own.runsAway(t, typical) })
+		misses := slices.ContainsFunc(areas, func(own *dispatchedArea) bool { return own.MeanOff.ExportsMW.Exceeds(t, lawsSlackMW) })
+		d.RanAway[t] = d.ManyTies && misses && (was || climbs)
+	}
 }
 
 // periodsIn says in which of them something holds for every area, and the clearing is accurate to some MW.
@@ -317,7 +321,7 @@ func (d *jointDispatch) isDone(b *branch) bool {
 	unknown, all, budget := 0, 0, b.run.Budget
 	for _, a := range b.Market.chosen(b.Market.isJoined) {
 		for t := 0; d.Areas[a.Index].Called && t < b.run.Coupling.Periods; t++ {
-			if d.Agreed == nil || !d.Short[t] && !d.RanAway[t] || !d.Agreed[t] && !d.ManyTies {
+			if d.Agreed == nil || !d.Short[t] || !d.Agreed[t] && !d.ManyTies {
 				unknown, all = unknown+unknownIn(table.Table{d.Areas[a.Index].Stated.Column(t)}), all+a.Ties
 			}
 		}

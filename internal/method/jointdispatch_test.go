@@ -92,3 +92,30 @@ func TestAnAreaThatHangsInTheJointDispatchCostsLittleTime(t *testing.T) {
 		t.Errorf("it took %v", m.now-began)
 	}
 }
+
+// Units ramp for such a period, so the prices beside it change with how far its multipliers have climbed.
+func TestNoPriceIsStatedBesideAPeriodWhoseMultiplierRunsAway(t *testing.T) {
+	const periods, typical = 9, 20
+	own := &dispatchedArea{Called: true, Prices: everywhere(1, periods, typical), Rises: make([]int, periods), Largest: make([]float64, periods)}
+	d := &jointDispatch{Areas: []*dispatchedArea{own}, ManyTies: true, ClearingMW: make([]float64, periods), RanAway: make([]bool, periods)}
+	window := func(multiplier, missMW float64) []bool {
+		multipliers := everywhere(1, periods, typical)
+		own.MeanOff.ExportsMW = table.Zeros(1, periods)
+		multipliers[0][4], own.MeanOff.ExportsMW[0][4] = multiplier, missMW
+		own.noteRises(multipliers)
+		d.noteRunaways(typical)
+		return d.shortPeriods(typical)
+	}
+	for _, multiplier := range []float64{340, 1240, 3460} {
+		window(multiplier, 1)
+	}
+	want := []bool{false, false, true, true, true, true, true, false, false}
+	for _, multiplier := range []float64{7820, 7900} {
+		if got := window(multiplier, 1); !slices.Equal(got, want) {
+			t.Errorf("at %g the periods without prices are %v", multiplier, got)
+		}
+	}
+	if got := window(7900, 0.01); slices.Contains(got, true) {
+		t.Errorf("once it obeys the law they are %v", got)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
@@ -83,6 +84,8 @@ func (w *windows) absorb(m *market, chosen func(*area) bool) {
 		w.Earlier[i], w.Means[i] = mean, mean.zero()
 	}
 }
+
+func (m *market) windowCurve(a *area) coupling.Curve { return m.alongRidges(m.curve(a), a.Quotes) }
 
 // movingRows counts the area's exports, and any market flows that its dispatch can change.
 func (m *market) movingRows(a *area) int {
