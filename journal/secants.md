@@ -36,7 +36,7 @@ only soften a curve, and had no way to learn that they had been too bold. The ar
 - **A wrong guess:** that the fit would need hundreds of further rows in the clearing. Leaving out the directions within a factor of two of the old curve leaves 30 to 50 a period, and costs no rounds.
   A flat direction is a row with a negative pivot. A round of 521 ties and 48 periods costs the coordinator about 0.5 processor seconds, of which the fit is 0.06.
 - **The fit must end.** In `case2312_goc` it kept 15 to 20% of the prices wavering from round 60 to 100, and plain ADMM then settled them in ten rounds. It ends after 80 rounds, or 30 in a small grid.
-- **A period without an exact dispatch** reached 11,000 typical prices by round 100, and shook its neighbours through the ramps. Its curves are no longer fitted once it is seen to run away.
+- **A period without an exact dispatch** reached 11,000 typical prices by round 100, and shook its neighbours through the ramps. Its curves are no longer fitted once it is seen to run away, and it counts as short.
   That now takes 50 typical prices and a miss of 0.1 MW. With the old limit of ten, one period that settled at 20 was taken for such, and one that missed by 0.02 MW lost all its prices.
 
 ## When a price is known
@@ -55,7 +55,18 @@ So among many ties it is now two spans of five rounds, while the curves are fitt
 
 | Study | Ties, periods | Rounds before | After | Unknown before, % | After |
 |---|---|---|---|---|---|
-RESULTS
+| `case20758_epigrids`, July | 521, 48 | 140 | 35 | 2.4 | 0.5 |
+| `case13659_pegase` | 148, 48 | 50 | 25 | 2.3 | 0.4 |
+| `case7336_epigrids` | 221, 24 | 70 | 35 | 2.2 | 0.7 |
+| `case793_goc` | 49, 24 | 260 | 55 | 0.3 | 0 |
+| `case2312_goc` | 122, 12 | 520 | 120 | 1.0 | **2.5** |
+| Many ties, where one period has no exact dispatch | 521, 12 | 400 | 40 | 10 | **50** |
+
+The first two were not tuned on. In the first, the areas' time fell from 201 processor seconds to 60, and in the second from 97 to 49. Both figures include building the models.
+The last row's unknown prices are [those beside that period](bugs/w3080-prices-beside-a-runaway.md), which should not have been published before either.
+
+The central check passed every price of `case793_goc` and `case2312_goc`, and the 2,080 of 74 small drawn runs, of which none was unknown. It does not end on the larger grids (B1410).
+There the prices that both methods published differ by at most 3.4%. The small grids' rounds are sensitive: other settings of the fit took 55 to 120 and 90 to 240.
 
 ## Firming
 
