@@ -29,13 +29,13 @@ func sunnyBranch() *branch {
 	return &branch{Market: m, run: &Run{Settings: m.settings, Coupling: m.coupling, Equilibrium: &equilibrium{Market: m.copy()}}}
 }
 
-func TestASurplusThatTheFreeUnitsCannotTakeSoonRaisesASpike(t *testing.T) {
+func TestASurplusThatTheFreeUnitsCannotTakeRaisesASpike(t *testing.T) {
 	b, last := sunnyBranch(), 23
 	east := b.Market.Areas[0]
 	calm := east.Penalty.Net[last]
 
-	for range 3 {
-		firmSpikes(b, 150)
+	for _, freeMW := range []float64{600, 600, 600, 600, 150, 150, 150} { // the rounds that follow the first two rungs
+		firmSpikes(b, freeMW)
 	}
 	east.Curve.ExportsMW[0][noonPeriod] = 150
 	b.Market.clear()
