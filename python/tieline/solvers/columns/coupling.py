@@ -53,6 +53,7 @@ class Coupling:
         duals = np.pad(energy_prices, (0, self._first_line - self._periods))
         self.vertex = Vertex(np.zeros(len(is_level)), is_level, duals)
         self._curves: Curves
+        self._free_curves: Curves  # the same, with no component held
         self._matrix: Sparse
         self.feed: Sparse
         self.metric: Floats
@@ -99,8 +100,12 @@ class Coupling:
         rules = self.rules
         levels = slice(len(self._sources) + rules.start, len(self._sources) + rules.stop)
         sums = self._matrix.times(values)[rules] + values[levels]
-        held = curves.with_lines(own, values[own], values[own], curves.slope[curves.first[own]])
-        held = held.with_lines(levels, sums - 1, sums + 1, -self.vertex.duals[rules])
+        held = curves.with_lines(
+            np.r_[own, levels],
+            np.append(values[own], sums - 1),
+            np.append(values[own], sums + 1),
+            np.append(curves.slope[curves.first[own]], -self.vertex.duals[rules]),
+        )
         constant = held.constant + float(self.vertex.duals[rules] @ values[levels])
         self._cost_of_rules = float(self.vertex.duals[rules] @ (values[levels] - sums))
         basic, values = self.vertex.basic.copy(), values.copy()
@@ -127,7 +132,7 @@ class Coupling:
 
     def release_components(self) -> None:
         """Undo the holding, and fit the rules' duals to the prices that it led to."""
-        self._assemble_curves()
+        self._curves, self.holds_components = self._free_curves, False
         self._cost_of_rules, vertex = 0.0, self.vertex
         duals = fit_rules(self._matrix, self._curves, vertex.duals, self.rules, self._periods)
         self.vertex = replace(vertex, duals=duals)
@@ -360,4 +365,5 @@ class Coupling:
 
     def _assemble_curves(self) -> None:
         lines = self._lines.curves(self._shortfall_price, self._ample_mw)
-        self._curves, self.holds_components = Curves.stack(self._curves_but_lines, lines), False
+        self._curves = self._free_curves = Curves.stack(self._curves_but_lines, lines)
+        self.holds_components = False

@@ -93,10 +93,10 @@ class Curves:
         variable = variables.cumsum()[self.variable[kept]] - 1
         return Curves(variable, self.start[kept], self.end[kept], self.slope[kept], self.zero[kept])
 
-    def with_lines(self, variables: slice, lower: Floats, upper: Floats, slope: Floats) -> "Curves":
+    def with_lines(self, variables: Ints, lower: Floats, upper: Floats, slope: Floats) -> "Curves":
         """Replace the curves of variables that have a single segment."""
         at, changed = self.first[variables], np.array([self.start, self.end, self.slope])
-        changed[:, at] = lower, upper, slope
+        changed[0, at], changed[1, at], changed[2, at] = lower, upper, slope
         return replace(self, start=changed[0], end=changed[1], slope=changed[2])
 
     def widened(self, variables: Ints, width: Floats, slope: Floats, below: Floats) -> "Curves":

@@ -74,17 +74,21 @@ class Descent:
         allowed, leniency, most_work = 0.0, 1.0, _MOST_WORK * (1 if has_weights else 2)
         if is_warm and has_weights and strictness == 1 and self._coupling.problem.has_many_stores:
             most_work /= 2  # All areas would wait, and the next round goes on from here.
+        proof_due = 0
         for passes in count(1):
             objective, error = self._balance(masks, allowed)
             if passes > _STRICT_PASSES and strictness > 1:
                 strictness *= _EASING
             allowed = self._allowed(self._coupling) / strictness
             is_last = passes == _MOST_PASSES or self.work > most_work
-            if self._gains.sum() / 2 + error > allowed and not is_last:  # a pass about halves them
+            is_far = self._gains.sum() / 2 + error > allowed  # a pass about halves the gains
+            if (is_far or self.work < proof_due) and not is_last:
                 asked = (self._gains > _LEAST_OFFER * allowed) | (passes % _PASSES_A_SURVEY == 1)
                 self._offer_schedules(self._coupling, masks, asked)
                 continue
-            cleared = self.cleared(for_bound=not has_weights)
+            before, cleared = self.work, self.cleared(for_bound=not has_weights)
+            if not has_weights:  # A bound takes many tries. They get half the work at most.
+                proof_due = 2 * self.work - before
             self._coupling.vertex = replace(self._coupling.vertex, basic=cleared.vertex.basic)
             bound = self._offer_schedules(cleared, masks, np.ones(len(self._gains), np.bool_))
             bound += cleared.least_value(cleared.vertex.duals)
