@@ -56,5 +56,5 @@ Twelve generated areas of 300 to 800 units with stores, 30 ties and 48 periods (
 
 At 5,000 the first version sheds 7 MWh (W2821), so each update takes [the further steps](load-before-levels.md).
 
-An unchanged update beside a slow area can still take three of its calls, if the version's gap was narrow and the area's bound at the inherited prices is not (B2822).
+An unchanged update beside a slow area could still take three of its calls, if the version's gap was narrow and the area's bound at the inherited prices was not ([B2822](bugs/b2822-three-slow-calls-in-an-unchanged-update.md), since fixed).
 Asking for unchanged files there too mended that. But after any change the old plans were then not compared with a dearer new schedule, so it was undone.

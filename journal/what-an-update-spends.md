@@ -66,7 +66,7 @@ Its cold run takes 45 rounds and 58 processor seconds.
 | 6% more demand in three hours | 88 | 80 | 20 | 24 |
 | 80% more in one area | 101 | 86 | 30 | 22 |
 
-So an update that sheds takes 1.2 to 1.5 times the work of its cold run.
+So an update that sheds takes 1.2 to 1.5 times the work of its cold run. That was not measured at sixty areas.
 
 | Tried or weighed | Verdict |
 |---|---|
@@ -74,6 +74,13 @@ So an update that sheds takes 1.2 to 1.5 times the work of its cold run.
 | The same whenever pricing with free levels sheds nothing | Weighed. It would start a large unit where a few MW are cheaper to shed. It is also the rare case: at a usual price of shedding, stores are emptied first. |
 | End the free step at its first agreement that sheds nothing | Weighed. Its search may find that shedding is cheaper, so this too buys time with money. |
 | An area proves that no flows could lower its shedding | Weighed. Nearly every tie relieves a pocket a little, so it would seldom succeed. |
+| Start the last step, period by period, from whichever earlier step's prices are higher | Tried in five updates. Its pricing took 9, 6, 8, 7 and 5 rounds, for 24, 22, 21, 7 and 7. But the whole runs took 111, 79, 74, 49 and 54, for 88, 101, 87, 49 and 54, and two were 0.007 and 0.013% dearer. Not kept. |
+
+## At full size
+
+Sixty areas with hydro, N-1, losses and shared limits over 192 periods (seed 300000) had three slow areas, two of them neighbours. With a core for each area, the cold run took 127 s with two plans,
+and the update on a new wind forecast 73 s with one. Its first round took 1.1 s. Both were proven within 0.17%, of which about half is what pricing left beside the tangents. An independent checker accepted both.
+So the targets of 100 s, 60 s and 0.1% are missed. No area was absent, and there is no figure for this seed from before the changes.
 
 ## What stands in the way
 

@@ -12,4 +12,7 @@ private, and slower. The coordinator chooses the step, so one that lies can also
 
 **Fix.** None yet. A consent would let each operator choose between the two.
 
+**Weighed since.** A first negotiation with all shedding forbidden needs no request, but an area that must shed would then report a shortfall, which says the same.
+If the files alone asked for the steps, every update of such a grid would take [about 50 rounds](../what-an-update-spends.md#the-steps-for-shedding), where a small one now takes 5.
+
 **Test.** `test_nor_does_its_request_show_whether_it_sheds` is expected to fail.
