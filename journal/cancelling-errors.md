@@ -3,6 +3,8 @@
 Figures are single rehearsals of solar days with pglib fleets, 192 quarter-hours and 100 buses an area, on a busy machine. They have 20 areas unless stated.
 Trials replay one recorded pricing stage, so a change of gap is a change of cost. [Closing](closing.md) has the results on unseen seeds.
 
+[Firm weights](firm-spikes.md) have since changed when these roundings are asked for.
+
 ## The problem
 
 At a solar noon the relaxed price is -30 to -120 typical prices, and the marginal units have minima of hundreds of MW. Each area rounded its own.
