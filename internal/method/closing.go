@@ -25,7 +25,9 @@ type closing struct {
 	Probed   []bool
 	// Misses counts, for each period, the rounds that have left it open. Mended counts, by area, those that have left it short.
 	Misses, Mended []int
-	Bidding        bidding
+	// Lingered counts the rounds in a row in which all areas have confirmed, with a mismatch that only the pump would tolerate.
+	Lingered int
+	Bidding  bidding
 }
 
 // closes leaves small studies to the pump. Their few, large units often fit in only one way, which its jumps find.
@@ -62,9 +64,12 @@ func (c *closing) step(b *branch) event {
 		return b.agreed(m)
 	case b.Stage == nil: // The run has started over.
 		return pending
-	case b.StageRounds >= s.MostRounds || c.Bidding.Vain >= s.MostVainBids || slices.Max(c.Mended) > s.MostMending:
+	case b.StageRounds >= s.MostRounds || c.Bidding.Vain >= s.MostVainBids || slices.Max(c.Mended) > s.MostMending || c.Lingered >= s.MostLingering:
 		return unclosed
 	default:
+		if c.Lingered++; !m.every(confirmed) || m.mismatchMW() > toleratedMW {
+			c.Lingered = 0
+		}
 		missedMW := c.countMisses(m)
 		c.clear(b)
 		if c.worthBidding(b, floats.Sum(missedMW)) && c.askForBids(b) {

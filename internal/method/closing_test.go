@@ -44,6 +44,21 @@ func TestWallsAndBidsCloseWithoutThePump(t *testing.T) {
 	}
 }
 
+func TestClosingDoesNotLingerOverTheLastKilowatts(t *testing.T) {
+	m, lingered := crowdedDay.closingTrial(t, 0), 0
+	m.border = func(call Call, answer *pb.Answer) *pb.Answer {
+		if call.Task.GetConfirm().GetKeepUnits() && call.Area == "0" {
+			answer.ExportsMw[0] += 0.06 * math.Copysign(1, -answer.ExportsMw[0])
+			lingered++
+		}
+		return answer
+	}
+
+	if agreement, failure := m.playUntilDeadline(); agreement == nil || lingered > 20 {
+		t.Errorf("it has asked for the same 60 kW %d times: %v", lingered, failure)
+	}
+}
+
 func TestAWallJoinsOnlyThePeriodsThatARampPullsApart(t *testing.T) {
 	// The area cannot export less in period 0 nor in period 1, and cannot rise by more from period 1 to period 2.
 	a := &area{Ties: 1, Ends: make([]coupling.End, 1), MarginalCosts: table.Table{{60, 60, -60, 0}}}

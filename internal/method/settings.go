@@ -129,6 +129,7 @@ type Settings struct {
 		MostRounds    int       `is:"50"`           // after which the pump takes over
 		MostVainBids  int       `is:"5"`            // or after so many rounds of bids in a row that close little
 		MostMending   int       `is:"5"`            // or so many that leave one area short
+		MostLingering int       `is:"5"`            // or so many over the last kW, which may be too few to show as a conflict
 	}
 
 	// Confirm is for the pump. See journal/pump.md.
