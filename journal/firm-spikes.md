@@ -70,5 +70,7 @@ On ordinary 300000 the longest call of that round went from 8.6 to 2.5 s, with a
 
 - **The bound.** Pricing leaves 0.02 to 0.05% of the cost, and eight more rounds win back 0.02 to 0.03%. It takes 24 to 46 rounds, and nothing above shortened that.
 - **The large units.** The first two rungs lose 0.08% on 192002. The coordinator knows no unit, so it can only ask for whole other roundings, at a dive each.
+- **A rough solve that runs out of work can mislead the choice.** In a whole run of 192002, one area's other rounding came out 337 below its own proven bound, and was taken. The next round showed it 1,298 above.
+  The rung after that won back all but 100, but the day had left the brisk path and took 24 rounds to fix. Such an answer should be solved again, which is not built.
 - **Firm targets still show more than settling does:** 290 MW against 58 on 192002. So a solar day still takes two to four rounds of bids.
 - **Small fleets** do not get these weights. On modelled fleets of 30 units without ramps they were cheaper on five seeds of eight, and far dearer on one.

@@ -28,11 +28,13 @@ The rehearsal's longest call took 13 s of processor time, so a busy machine can 
 
 **Test.** `TestJumpsStayShortWhileThePumpKeepsClosingPeriods`.
 
-## Two later causes
+## Three later causes
 
-Both were found in rehearsals of 20 areas. Seed 43017 was not run again.
+They were found in rehearsals of other seeds. Seed 43017 was not run again.
 
 - **Fixing handed closing a noon with hundreds of MW too many.** [Firm weights](../firm-spikes.md) took closing from 37 rounds to 20 on seed 192002.
 - **An area stayed short rather than show a wall.** Behind a line that its ties hardly relieve, a small overload was cheaper than a far miss. Its search for units priced a shortfall 30 times as high, saw none, and changed nothing.
   After six such calls the pump took over. The answer now has the search's price. From the same fixing, solar 300022 closed in 13 rounds and 7 s, against 23 and 36.
   `test_an_area_misses_its_targets_by_far_rather_than_overload_a_line_by_a_little` failed first.
+- **Closing stood still on 0.06 MW.** That was too little to show as a conflict and too much to accept, so one area of sixty was asked the same question 19 times. The pump then needed two rounds.
+  It now takes over after five such rounds. `TestClosingDoesNotLingerOverTheLastKilowatts` failed first.
