@@ -28,6 +28,7 @@ log = logging.getLogger(__name__)
 
 _TRIAL_STEPS_MW = steps_mw(4, 4)  # A trial moves flows by whole units.
 _MOST_SEARCHES = 3
+_KICKED_UNIT_PERIODS = 15_000  # A kick takes time by the square of these, so more get fewer.
 _LEAST_USED = 0.05  # of a unit in the relaxation, for which it is switched on
 _MOST_UNIT_PERIODS = 60_000
 # A search from the relaxation takes the largest gains first, and its lean fades meanwhile.
@@ -62,6 +63,7 @@ class Descender:
         masks = Masks(self._units.may_be[:, 1].copy(), self._units.may_be[:, 0].copy())
         self._commitments = Commitments(problem.units, problem.periods, masks)
         self._guide, self._has_outlets = np.full(masks.may_be_on.shape, 0.5), False
+        self._kicked_share = min(_KICKED_UNIT_PERIODS / masks.may_be_on.size, 1) ** 2
         self._start_afresh()
 
     def answer(self, solver: Solver, terms: Terms, on: Bools, task: FixTask) -> Solution:
@@ -82,7 +84,7 @@ class Descender:
             max(abs(found.cost), terms.price_without_costs()),
             self._charges(terms, asked),
         )
-        last = _Step(asked.least_gain * cost, asked.lean, asked.kicks)
+        last = _Step(asked.least_gain * cost, asked.lean, round(asked.kicks * self._kicked_share))
         steps = _falling(_FIRST_GAIN * cost, last) if task.release else [last]
         for _ in range(_MOST_SEARCHES):
             self._units.price_ramps(found)
