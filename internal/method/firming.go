@@ -26,7 +26,7 @@ type firming struct {
 
 // firmingSettings has the tuned numbers.
 type firmingSettings struct {
-	NearMW       float64 `is:"0.1"`  // to their targets, at which the areas confirm. It is half of their lines' margins
+	NearMW       float64 `is:"0.02"` // to their targets, at which the areas confirm. A line's margin may be used up, and plans then miss by twice that
 	Step         float64 `is:"0.7"`  // of a curve toward its answer
 	Growth       float64 `is:"1.5"`  // of an open period's weights in a round
 	MostPrices   float64 `is:"2"`    // typical ones by which its multipliers may then move in a round, or they would overshoot
@@ -68,7 +68,7 @@ func (f *firming) step(b *branch) event {
 	}
 	m, s, offMW := b.Market, b.firmingSettings(), b.Market.offMW()
 	patience := max(2*float64(b.StageRounds)/float64(s.MostRounds), 1)
-	isNear := slices.Max(offMW) <= s.NearMW*patience*patience && (!b.firmsToPlans() || b.StageRounds > 0 && !f.mayMendShortfall(m))
+	isNear := slices.Max(offMW) <= s.NearMW*math.Pow(patience, 4) && (!b.firmsToPlans() || b.StageRounds > 0 && !f.mayMendShortfall(m))
 	switch {
 	case needsFirming(b) && !isNear && b.StageRounds < s.MostRounds:
 		f.ask(b, offMW)
