@@ -71,6 +71,8 @@ The DP's bound runs on vectors and costs 3 to 4 µs a unit, or some 50 cycles a 
 over the simplex, the line flows and NumPy. So a wholly compiled loop could gain a third at most. With stores the
 simplex has half the time, since each store ties all periods together.
 
+[A later round](cheaper-calls.md) made each pass cheaper, and changed some of the settings above.
+
 Not tried: merging identical units, vectors across units, an hourly start, and flows kept from run to run.
 
 ## Stores without the simplex

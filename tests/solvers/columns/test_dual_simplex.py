@@ -54,6 +54,35 @@ def test_finds_the_optimum_unaided(seed: int, monkeypatch: pytest.MonkeyPatch) -
     assert curves.cost(best) + found.duals @ (programme.rhs - matrix.times(best)) == optimum
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_hundreds_of_sparse_updates_stay_accurate(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As in a clearing, a column spans two periods, so the factors last for many pivots."""
+    rng, rows = np.random.default_rng(seed), 2000
+    own, count = np.arange(rows), 4 * rows
+    blocks = [Block(own, k * rows + own, rng.uniform(0.5, 2, rows)) for k in range(3)]
+    blocks += [Block.filled(own[1:], own[:-1], -1), Block.filled(own, 3 * rows + own, -1)]
+    matrix = Sparse.of(rows, count, *blocks)
+    curves = Curves.linear(np.zeros(count), np.ones(count), rng.normal(size=count))
+    rhs = matrix.times(rng.random(count))
+    programme = Separable(curves, matrix, rhs, 3 * rows + own, np.ones(rows))
+    optimum = curves.cost(solve_with_highs(programme, 1).values)
+
+    iterate, updates, zeros = dual_simplex._iterate, [], np.zeros(count)
+
+    def counted(*arguments):
+        result = iterate(*arguments)
+        updates.append(arguments[3].size[0])
+        return result
+
+    monkeypatch.delattr(dual_simplex, "solve_with_highs")
+    monkeypatch.setattr(dual_simplex, "_iterate", counted)
+    found = dual_simplex.minimise(programme, np.arange(count) >= 3 * rows, zeros, zeros, 1)
+    assert curves.cost(found.values) == pytest.approx(optimum, abs=0.01)
+    assert min(updates[:2]) > 256
+
+
 def test_distrusts_an_optimum_that_breaks_the_equations(monkeypatch: pytest.MonkeyPatch) -> None:
     rng = np.random.default_rng(0)
     programme = random_programme(rng)

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from tieline.solvers.backed import BackedDispatcher
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.dispatch import programme
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
@@ -109,6 +110,23 @@ def test_it_begins_again_if_its_start_is_far_off(monkeypatch):
     found = Dispatcher(problem).solve(terms, nothing_fixed(problem))
     earned = MANY_STORES * 500 * (prices - 20).clip(min=0).sum()
     assert found.objective == pytest.approx(-earned, rel=1e-6)
+
+
+def test_a_whole_commitment_is_dispatched_unless_the_answer_may_be_rough():
+    rng = np.random.default_rng(0)
+    problem = with_stores(rng, random_area(rng))
+    terms = random_terms(rng, problem)
+    solver, on = (
+        BackedDispatcher(problem, rough=Equilibrium(problem, 30)),
+        any_commitment(problem, terms),
+    )
+    rough, exact = (solver.solve(replace(terms, may_be_rough=may), on) for may in (True, False))
+    assert rough.is_rough
+    assert not exact.is_rough
+    assert exact.objective == pytest.approx(
+        Dispatcher(problem).solve(terms, on).objective, rel=1e-6
+    )
+    assert rough.objective == pytest.approx(exact.objective, rel=1e-3)
 
 
 def facing_prices(prices, stores):
