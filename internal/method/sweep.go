@@ -9,7 +9,7 @@ import (
 
 // A sweep takes branch and price to a horizon that is too long for a proof. Each period's holes multiply the tree, but few of them
 // depend on each other. So it searches one window of periods after another, and keeps the best agreement's flows outside that window.
-// It proves nothing. journal/sweeps.md has the measurements.
+// It proves nothing. journal/sweeps.md and journal/what-a-window-spends.md have the measurements.
 type sweep struct {
 	// Unavoidable is what had been proven before the first window.
 	Unavoidable float64

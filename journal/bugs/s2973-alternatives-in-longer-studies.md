@@ -12,3 +12,6 @@ of its units' prices (U64), so that leak now covers a whole day of hours. How mu
 **Fix.** None yet. It ends with U64.
 
 **Test.** `test_an_area_offers_no_alternatives_beyond_ten_periods` is expected to fail.
+
+**Why it stays.** Only the sweep asks for these alternatives, and only if the first attempt fails or its agreement is in doubt. To need consent for it would make the default dear again:
+[without sweeps](../sweeps.md#unseen-seeds), 6 of 20 studies were over 0.5% too dear against 1. Seed 820508 was 14.2% too dear and shed load, and a sweep now finds its optimum.

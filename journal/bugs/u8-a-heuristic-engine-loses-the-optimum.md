@@ -19,3 +19,15 @@ The second test's study is still searching when its 220 s end, so any change of 
 | Exact where its dive was deterred, as it had been made | 4.8% | 5.7% |
 | Heuristic | 12.3% | Over 5% |
 | Exact, with a bound | Not run | 2.1%, under two BLAS kernels |
+
+## A second attempt
+
+These are for the first test's study, with two heuristic engines and a deadline of 50 s.
+
+| Change to the proof | Result |
+|---|---|
+| The cheaper child first, with or without a firm premium | No agreement when stopped, after 33 and 44 s. |
+| Multipliers that are not confined near the node's center | An agreement after 20 s, 2.7% too dear. |
+
+Together, those two changes put the second test's study over 5% with the exact stand-in, so neither was kept for proofs.
+The next thing to try is free multipliers only beside an engine that proves no bound. Its answers set the center, and may be wrong.

@@ -4,6 +4,9 @@ import json
 from dataclasses import replace
 from pathlib import Path
 
+import pytest
+from tieline.generate import Day, Fleet, Settings, generate
+from tieline.reference.audit import audit
 from tieline.study import load_study
 from tieline.study.documents import write_json
 
@@ -67,3 +70,21 @@ def test_an_ends_first_step_keeps_a_ramp_of_a_tenth_of_a_mw(tmp_path, negotiator
     step_mw = abs(json.loads(result.plan_json["a"])["flows"]["link"][2] - own_mw)
     assert step_mw <= 0.1 + 0.255
     expect(step_mw <= 0.105, step_mw)
+
+
+@pytest.mark.long
+@known_issue(
+    "known issue W1632: On a solar day, areas of 5 to 40 units beside one at 40 s a call can be"
+    " refused, or be published 10% dear with a wide `gap_bound`."
+)
+def test_a_solar_day_beside_a_slow_area_is_nearly_the_cheapest(tmp_path, negotiator):
+    """A central solve costs 2,280,664."""
+    day = Settings(3, (5, 40), periods=24, seed=30002, fleet=Fleet.PGLIB, day=Day.SOLAR)
+    generate(tmp_path, day)
+    setting = Setting(negotiator, floor=lambda area, _: 40 if area == "velden-basin" else 2)
+    result = rehearse(study := load_study(tmp_path), replace(setting, floors_only=True)).result
+    expect(result, "refused")
+    assert result
+    checked = audit(study, result, 0, None)
+    assert not checked.violations
+    expect(checked.cost == pytest.approx(2_280_664, rel=0.005), checked.cost)

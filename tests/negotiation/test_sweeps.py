@@ -7,7 +7,7 @@ from tieline.reference.audit import audit
 from tieline.reference.prices import wrong_prices
 from tieline.study import load_study
 
-from bench.rehearsal import rehearse
+from bench.rehearsal import Setting, rehearse
 from tests.differential.costs import cost_trial, setting_for, written
 from tests.differential.lumpy import LumpyDraw
 from tests.differential.trial import central_cost
@@ -35,12 +35,20 @@ def test_a_lumpy_study_of_twelve_periods_is_nearly_the_cheapest(seed, tmp_path, 
     assert findings.keys() <= {*HARMLESS, "unproven"}, findings
 
 
+# The first has tight shared limits and a ramp, and the second an engine at 4 s a call.
 @pytest.mark.long
-def test_large_units_under_tight_limits_are_nearly_the_cheapest(tmp_path, negotiator):
-    """No window of four periods betters a schedule that is 8% too dear."""
-    findings = dict(cost_trial(820508, tmp_path, negotiator, PERIODS))
+@pytest.mark.parametrize("seed", [820508, 820222])
+def test_so_is_one_whose_windows_are_hard(seed, tmp_path, negotiator):
+    findings = dict(cost_trial(seed, tmp_path, negotiator, PERIODS))
     assert "published" in findings
     assert findings.keys() <= {*HARMLESS, "unproven"}, findings
+
+
+@pytest.mark.long
+def test_one_worker_sweeps_nineteen_periods_within_a_thousand_rounds(tmp_path, negotiator):
+    setting = Setting(negotiator, floor=lambda *_: 0.25, floors_only=True, deadline_s=300)
+    study = written(LumpyDraw(918100, 19), tmp_path)
+    assert_nearly_cheapest(study, rehearse(study, replace(setting, without=("side-attempts",))))
 
 
 def test_a_slow_engine_whose_plans_swing_is_priced_in_time(tmp_path, negotiator):
