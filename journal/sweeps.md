@@ -64,7 +64,7 @@ Fifty unseen tiny studies beside a slow area at 40 s, from seed 820401, had the 
 
 ## What did not yield
 
-All but W1632 have since been mended: see [what a window spends](what-a-window-spends.md) and [W1180](bugs/w1180-the-best-units-at-dear-flows.md).
+All but W1632 and a part of W1180 have since been mended: see [what a window spends](what-a-window-spends.md) and [W1180](bugs/w1180-the-best-units-at-dear-flows.md).
 
 - **Hard windows (W1702).** The unseen 820508 is 15.6% too dear, where it was 14.2%. Windows of two or three periods left 15.6 to 22%, and twice the rounds did not help.
   In 820240 such a window had 21 open nodes after its 200 rounds, and no agreement, since the lowest node comes first. Going down one side to a schedule was not tried.

@@ -57,7 +57,7 @@ The comparison is with cf1a10e0, in single rehearsals of twelve periods unless s
 | 820014, beside an engine at 40 s | Refused | 1.4% |
 | Unseen: 301026, beside an engine at 4 s, stopped after 70 s of processor time | 119%, shedding 64 MW | 0.02% |
 | Unseen: 301100, 301112, 301132 and 301010, with quick calls | At most 0.33% | The same |
-| Unseen: 301018, 301046, 301050 and 301062, beside an engine at 40 s | At most 1.6% | The same |
+| Unseen: 301018, 301046, 301050, 301062 and 301042, beside an engine at 40 s | At most 1.6% | The same |
 
 The last rows beside engines include [the sooner end of pricing](bugs/h1701-swinging-plans-outlast-the-deadline.md). Without that, 820222 went from 6% to 25%, so a study beside a slow engine still needs luck.
 
@@ -65,4 +65,4 @@ The last rows beside engines include [the sooner end of pricing](bugs/h1701-swin
 
 ## What is left
 
-Nine unseen studies give no rate. A gross gap still ends the attempts after a count of rounds, and a sweep ends at 2,500, since a gateway gives 3,000 alternatives.
+Ten unseen studies give no rate. A gross gap still ends the attempts after a count of rounds, and a sweep ends at 2,500, since a gateway gives 3,000 alternatives.

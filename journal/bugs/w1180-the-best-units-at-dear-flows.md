@@ -1,6 +1,6 @@
 # W1180 and W1636: a small meshed grid had good units at dear flows
 
-**Found by** the differential check of meshed grids (seed 7038), and by an independent test of a day with a priced shortage. **State:** fixed.
+**Found by** the differential check of meshed grids (seed 7038), and by an independent test of a day with a priced shortage. **State:** W1636 is fixed, and so is W1180's known study. A smaller part of W1180 is open.
 
 **How it showed.** A tiny study was 27% too dear, and three areas of 160 buses 4.8%, after their whole searches.
 
@@ -15,3 +15,8 @@ The first figure is 3.75 in money, or 0.09% of the value traded, and was taken a
 **Test.** `test_the_best_units_get_their_cheapest_dispatch_behind_full_lines`, and `TestItSolvesAProgrammeWhoseFirstStepsHaveNoLength`.
 
 **Cost.** About 40 more rounds for each such agreement. A run whose gap is good enough takes none.
+In one tiny study the coordinator took 39 s of processor time for 19, for a cause that was not traced.
+
+**What is left.** Of seven unseen studies from seed 302001, six were within 0.1% before and after. Four of them were stopped after 20 s of processor time.
+Seed 302006 ends 1.2% too dear, where it had been 0.9% when stopped. Its proof was still gaining shortly before the run ended.
+The long `test_a_tiny_study_with_reactances_is_nearly_the_cheapest` now has that seed, and is expected to fail.

@@ -13,6 +13,7 @@ from tieline.study.documents import write_json
 from bench.rehearsal import Setting, rehearse
 from tests.differential.costs import cost_trial
 from tests.differential.lumpy import LumpyDraw
+from tests.differential.meshed import meshed_trial
 from tests.differential.verdict import BLACK_BOX, HARMLESS
 from tests.known_issues import expect, known_issue
 from tests.negotiation.test_mismatched_past import day_ahead
@@ -88,3 +89,14 @@ def test_a_solar_day_beside_a_slow_area_is_nearly_the_cheapest(tmp_path, negotia
     checked = audit(study, result, 0, None)
     assert not checked.violations
     expect(checked.cost == pytest.approx(2_280_664, rel=0.005), checked.cost)
+
+
+@pytest.mark.long
+@known_issue(
+    "known issue W1180: A tiny study with reactances can be published dear, within its "
+    "`gap_bound`, if its proof stalls. One of seven was 1.2% dear."
+)
+def test_a_tiny_study_with_reactances_is_nearly_the_cheapest(tmp_path, negotiator):
+    findings = dict(meshed_trial(302006, tmp_path, negotiator))
+    assert findings.keys() <= {"published", "price", "dear"}, findings
+    expect("dear" not in findings, findings)
