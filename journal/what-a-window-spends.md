@@ -51,7 +51,7 @@ The comparison is with cf1a10e0, in single rehearsals of twelve periods unless s
 
 | Study | Too dear, before | Now |
 |---|---|---|
-| 820508 | 15.6%, shedding 30 MW | 0.0%, by its gap in the trace |
+| 820508 | 15.6%, shedding 30 MW | 0.00%, after 245 s for 139 |
 | 918100, of 19 periods, with one worker and 300 s | 17.6%, shedding 38 MW | 0.04% |
 | 820222, beside an engine at 4 s | About 6%, by its gap in the trace | 0.08% |
 | 820014, beside an engine at 40 s | Refused | 1.4% |

@@ -1,6 +1,6 @@
 # W1180 and W1636: a small meshed grid had good units at dear flows
 
-**Found by** the differential check of meshed grids (seed 7038), and by an independent test of a day with a priced shortage. **State:** W1636 is fixed, and so is W1180's known study. A smaller part of W1180 is open.
+**Found by** the differential check of meshed grids (seed 7038), and by an independent test of a day with a priced shortage. **State:** W1636 is fixed. A smaller part of W1180 is open.
 
 **How it showed.** A tiny study was 27% too dear, and three areas of 160 buses 4.8%, after their whole searches.
 
@@ -10,7 +10,7 @@
 But with no limit on stalls, that proof had still found nothing after 2,300 rounds, and the coordinator had used eight minutes.
 
 **Fix.** If such an agreement is about the best and its gap is wide, its units settle again in the windows that the joint dispatch uses, for up to 60 rounds. The two studies are then 0.56% and 0.04% too dear.
-The first figure is 3.75 in money, or 0.09% of the value traded, and was taken after 150 s of its search. It does not apply beside slow areas or twins, or to networks that firm to their plans.
+The first figure is 3.75 in money, or 0.09% of the value traded. The check still calls that dear. It does not apply beside slow areas or twins, or to networks that firm to their plans.
 
 **Test.** `test_the_best_units_get_their_cheapest_dispatch_behind_full_lines`, and `TestItSolvesAProgrammeWhoseFirstStepsHaveNoLength`.
 
