@@ -32,3 +32,12 @@ A published scenario's data count too. That had been the objection, but its plan
 
 With 800 units and 192 periods, a worker reads a run's inputs in 0.11 s of processor time, where it took 0.08 s. The plan grows from 1.85 to 1.91 MB.
 A PyPSA area with units or stores to follow now opens its network once more in every run, which was not timed.
+
+## What was run
+
+- **Histories:** 530 fresh ones on the worker's code, a third of them with revisions. One showed [W3101](bugs/w3101-first-pypsa-plan-after-a-lapse.md).
+  Seed 714 fails in both formats, at a stated limit which the model lacks. An outage was ended as "repaired by then" after a roll had moved the
+  checkpoint past a measurement that had the unit on. The model then ignores the whole outage, but nothing before a checkpoint changes.
+- **Chains:** 49 fresh ones passed, and so did seed 158. That is not the 200.
+- **Budgets:** 24 histories with a budget on a unit and a lake, against sums from the model, and with a baseline that had to come to the same. Three showed
+  that a measurement from before the first plan had lost its rest, which is mended. They need PyPSA's own model and half a minute each, so the suite has only that case.
