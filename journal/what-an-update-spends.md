@@ -19,6 +19,8 @@ We forced the attempt after random changes of demand, of 0.2 to 2%, on twelve an
 The old test let through all but the last five. **The limit is now 0.5,** which keeps the five that held and spares five more attempts. It was chosen on these runs.
 The one at 1.3 was a scarce day's new forecast. Four attempts still fail, since new plans at the old flows lose several times the estimate.
 
+The version's own loss is estimated under today's limits, so a raised limit hardly counts as a change. The attempt is then made, and fails on its proven gap.
+
 **The new estimate needs no bound.** So an area whose plan has fallen proves none until it confirms. In the first call over 144 periods that was
 0.19 of 0.55 s for a thermal area, and 2.7 of 3.3 s for a hydro area, which all the others wait for. An update that holds the flows spends the same time one round later.
 
@@ -81,6 +83,9 @@ So an update that sheds takes 1.2 to 1.5 times the work of its cold run. That wa
 Sixty areas with hydro, N-1, losses and shared limits over 192 periods (seed 300000) had three slow areas, two of them neighbours. With a core for each area, the cold run took 127 s with two plans,
 and the update on a new wind forecast 73 s with one. Its first round took 1.1 s. Both were proven within 0.17%, of which about half is what pricing left beside the tangents. An independent checker accepted both.
 So the targets of 100 s, 60 s and 0.1% are missed. No area was absent, and there is no figure for this seed from before the changes.
+
+Afterwards the [trial of updates](updates-on-todays-files.md) ran on 92 new tiny studies, 71 of them beside a slow area. None had a false bound or shed needlessly.
+Three beside an area at 40 s ran out of time: two were 0.5 and 1.8% dear, and one searched again on the same files. The last two did so before these changes too. The first, seed 300117, had passed.
 
 ## What stands in the way
 
