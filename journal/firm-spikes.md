@@ -1,7 +1,7 @@
 # Firm weights in a price spike
 
 Figures are single rehearsals up to the first agreement, with pglib fleets, 192 quarter-hours and 100 buses an area, on seven busy cores. Studies have 20 areas, but 192002 has sixty.
-Trials replay one recorded pricing, so a change of gap is a change of cost. Money is in thousands. All these seeds were used in tuning, and luck moves a figure by about 100 at 20 areas.
+Trials replay one recorded pricing, so a change of gap is a change of cost. Money is in thousands. The seeds were used in tuning unless stated, and luck moves a figure by about 100 at 20 areas.
 A *wait* is worked out from the calls' processor times, for 32 cores to 60 areas. It leaves out the service and the coordinator.
 
 ## Where the money went
@@ -65,6 +65,18 @@ by the mismatch they diverged. Stiffening only the zones whose imbalance lasts l
 A rough dive's last rounding often leaves an area short, by up to 780 MW at the first try. After three tries it rounded all doubtful units up, which cost over 500 in one area and set off a second dive.
 It now switches single units instead. That area's call took 1.9 s and not 4.6, and its residual was 30 and not 39. A second area gained no time, and three on a scarce day never came to it.
 On ordinary 300000 the longest call of that round went from 8.6 to 2.5 s, with a quicker solver too.
+
+## Unseen seeds
+
+Pairs are the earlier fixing and this one, from the same pricing and with the same solvers. An independent checker accepted the second of each.
+
+| Study | Gap, % | Cost, % | Wait for fixing and closing, s | Their core-seconds |
+|---|---|---|---|---|
+| Solar 300032 | 0.181, 0.145 | -0.037 | 20, 16 | 149, 110 |
+| Solar 300037 | 0.220, 0.129 | -0.092 | 23, 18 | 148, 118 |
+| Scarce 300011, sixty areas | 0.139, 0.114 | -0.021 | 30, 28 | 375, 368 |
+
+A whole rehearsal of 192002, with a pricing of its own, ended at 0.207%. Nothing here was run on a real cluster, beside a slow area, or as an update.
 
 ## What stands in the way
 
