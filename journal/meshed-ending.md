@@ -1,5 +1,7 @@
 # From prices to plans in large meshed grids
 
+The descent's steps have since been replaced: see [what large meshed grids lost by rounding](rounding-at-the-equilibrium.md).
+
 **The problem.** On `case20758_epigrids` (24 areas, 521 ties), fixing, settling and confirming took 76 s of a run of 136 s, and the joint dispatch 43 s.
 On `case13659_pegase` with N-1 they took 52 s and 45 s of 124 s. Settling always ran to its limit of 30 rounds, and one area searched for a lacking unit in nearly every one.
 

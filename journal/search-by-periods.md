@@ -1,5 +1,7 @@
 # Deciding the units of a congested network
 
+The descent's steps have since been replaced: see [what large meshed grids lost by rounding](rounding-at-the-equilibrium.md).
+
 ## The problem
 
 On the `goc` grids, large units with high fixed costs stand behind full lines, and the relaxation runs a fraction of each. The dive and the searches
