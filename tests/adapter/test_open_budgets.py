@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.adapter.test_measured_units import out, time, unit
+from tests.adapter.test_measured_units import out, time
 from tests.adapter.test_pypsa_budgets import COAL, first_plan, last_plan, left_mwh, with_budget
 from tests.known_issues import expect, known_issue
 
@@ -34,19 +34,6 @@ def test_a_budget_with_a_new_subject_has_none_of_the_old_ones_savings():
 
 
 @known_issue(
-    "known issue W3181: A mistaken measurement of a generator still counts towards a PyPSA budget"
-    " after one for a later time has corrected it. Correct it for the same time, or withdraw it."
-)
-def test_a_budget_gets_nothing_for_a_rest_that_a_later_measurement_denies():
-    def left_after(correction):
-        told = {"x-events": {"units": {"coal": [unit(3, 0, 3), correction]}}}
-        return left_mwh(with_budget(700) | told, first_plan(with_budget(700)), [(4, 0)])
-
-    assert left_after(unit(3, 150, 9)) == pytest.approx(100)
-    expect_mwh(left_after(unit(4, 150, 9)), 100)
-
-
-@known_issue(
     "known issue W3182: A PyPSA budget can count a store's outage or measurement from before the"
     " file's `start`, if no run has opened between that event and the start. Make the new file's"
     " first run from its first period."
@@ -65,9 +52,9 @@ def test_a_budget_gets_nothing_for_a_stores_outage_before_its_file_begins():
 
 
 @known_issue(
-    "known issue W3184: If a PyPSA generator that is not committable and has no ramps is first given"
-    " an emission factor, a budget gets back its earlier outages, for which it was never charged."
-    " Rename the budget."
+    "known issue W3184: If a PyPSA generator that is not committable and has no ramps is first"
+    " given an emission factor, a budget gets back its earlier outages, for which it was never"
+    " charged. Rename the budget."
 )
 def test_a_first_emission_factor_does_not_pay_for_an_earlier_outage():
     def left_after(factor):

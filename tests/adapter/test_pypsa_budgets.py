@@ -49,8 +49,14 @@ def left_mwh(file, plan, runs):
         ([unit(2, 100, 9), unit(2, 200, 9)], -50),
         ([unit(2, 400, 9)], -100),
         ([unit(4, 0, 3, withdrawn=True)], 0),
+        ([unit(3, 0, 3), unit(4, 150, 9)], 0),
+        ([unit(3, 0, 3), unit(4, 0, 2)], 300),
+        ([unit(3, 0, 3), unit(4, 150, 1)], 450),
     ],
-    ids=["off for three hours", "low twice", "corrected", "overdrawn", "withdrawn"],
+    ids=[
+        *("off for three hours", "low twice", "corrected", "overdrawn", "withdrawn"),
+        *("a rest that is denied later", "one that is shortened", "one that ends"),
+    ],
 )
 def test_a_generator_is_charged_as_it_was_measured(runs, measured, saved_mwh):
     file = with_budget(700)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from tieline.area.model.eras import Eras, StoreData, UnitData
 from tieline.area.model.replay import Facts, Trouble, UnitRules
-from tieline.area.model.track import Leg, State, Track
+from tieline.area.model.track import Leg, Reading, State, Track
 
 
 class Saving(NamedTuple):
@@ -38,8 +38,8 @@ def saved_by_unit(
 def _outputs_mw(track: Track[State], facts: Facts[State], rules: UnitRules) -> dict[int, float]:
     """The replay from each measurement to the next. One that has a unit off also tells of the
     periods since it stopped, and one that has it on of the period that has just ended."""
-    heard = (each for each in facts.readings if each.period >= track.heard_from)
-    due = {each.period: each for each in sorted(heard, key=lambda r: r.at)}
+    heard = (each for each in facts.readings if track.heard_from <= each.period <= track.end)
+    due = {each.period: each for each in _undenied(heard)}
     state, planned, spans = track.state, track.planned, facts.outages
     real_mw: dict[int, float] = {}
     unplanned = Leg[State].gap(1)
@@ -58,6 +58,16 @@ def _outputs_mw(track: Track[State], facts: Facts[State], rules: UnitRules) -> d
         if period >= track.period:
             planned, real_mw[period] = rules.as_planned(before, leg), state.mw
     return real_mw
+
+
+def _undenied(readings: Iterable[Reading[State]]) -> list[Reading[State]]:
+    """In the order of time. A later one's `since` overrules the status of those that it spans."""
+    kept: list[Reading[State]] = []
+    for each in sorted(readings, key=lambda r: r.at)[::-1]:
+        is_spanned = kept and kept[-1].period - kept[-1].state.periods < each.at
+        if not is_spanned or (each.state.on and kept[-1].state.on):
+            kept.append(each)
+    return kept[::-1]
 
 
 def _periods(track: Track[State]) -> Iterator[tuple[int, Leg[State]]]:
