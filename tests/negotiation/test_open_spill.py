@@ -24,8 +24,8 @@ def test_an_update_keeps_the_water_for_which_a_pypsa_lake_now_has_room(tmp_path,
     grid = {"periods": 12, "areas": ["north", "south"], "ties": {"link": tie}}
     write_json(tmp_path / "grid.json", grid)
     south = {"time_periods": 12, "demand": 300, "reserves": 0}
-    south |= {"thermal_generators": {"oil": unit_document(0, 2000, 50)}}
-    write_json(tmp_path / "areas/south.json", south)
+    units = {"thermal_generators": {"oil": unit_document(0, 2000, 50)}}
+    write_json(tmp_path / "areas/south.json", south | units)
     lake = {"bus": "x", "p_nom": 20, "p_min_pu": 0, "inflow": 130}
     north = {
         "solver": "pypsa",
