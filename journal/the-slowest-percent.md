@@ -82,3 +82,22 @@ flow-based rows, of which three take 40 s a call and one is absent, with leaders
 death costs no network. So one machine cannot answer it.
 
 The smallest cluster that can has two cores for each area: fifteen machines of eight cores, each with four workers and twelve gateway replicas of other groups. The coordinator has three of four cores, and the clients one of eight.
+
+### On many machines
+
+One run at 6615fb02, of seed 310009, which held those 140 cores for twelve minutes. It had 243 nodes with TLS, ten reads a second, no what-ifs, and no added delay or loss.
+The machines were virtual AMD EPYCs that can differ by a factor of two, and their traffic went through tunnels. [The commands](../bench/README.md#separate-machines) had `--storage --contingencies --losses --flow-based --hydro-areas 6`.
+The leaders of the coordinator, of a slow area and of a quick one were killed together 30 s into a run, and restarted 20 s later. An update's gap is against the best schedule that keeps the absent area's flows.
+
+| Run | Fault | Seconds | Target, median and worst | Rounds | Gap, % |
+|---|---|---|---|---|---|
+| Cold | Leaders killed | 99 | 100, 150 | 34 | **0.133** |
+| Update 1 | One area's gateways killed, until after the last | 73 | 60, 100 | 28 | 0.090 |
+| 2 | | 59 | | 24 | 0.073 |
+| 3 | Leaders killed | 57 | | 23 | 0.074 |
+| 4 | | 56 | | 25 | 0.076 |
+
+The times meet the targets, and the cold run's gap misses its 0.1%. No area can be absent from a cold run. No leader was changed without need.
+The coordinator's replicas used at most 0.7 cores and 579 MB, a gateway 115 MB and a worker 547 MB. The slowest 1% of reads took 0.2 s.
+
+The validator accepted all five versions. **The second checker rejected that of update 2,** in which one store missed its final level by 0.58 MWh ([W2980](bugs/w2980-a-level-missed-on-an-ordinary-day.md)).
