@@ -28,8 +28,8 @@ const (
 	freeStepShare = 0.4
 	// A step is counted on only if there is time for so many rounds, and so many calls to a slow area.
 	roundsAStep, slowCallsAStep = 40, 12
-	// None is shorter than this, with one call to any slow area. An engine takes half as many rounds again.
-	leastRoundsAStep = 20
+	// None is shorter than this, with one call to any slow area.
+	leastRoundsAStep, leastRoundsBesideAnEngine = 17, 30
 )
 
 // steps is the part of a run's state that lasts from one of its negotiations to the next.
@@ -89,6 +89,14 @@ func (s *steps) mayShedForLevel(g *agreement) bool {
 		}
 	}
 	return false
+}
+
+// noGapBound says why a gap that counts from this step's caps proves nothing, or returns "".
+func (s *steps) noGapBound() string {
+	if s.Now != noShedding {
+		return ""
+	}
+	return "all shedding was forbidden for lack of time, although some may be cheaper"
 }
 
 // OwesSteps reports whether the run has yet to end the steps that keep load from being shed for a level.
@@ -154,7 +162,7 @@ func (r *Run) takeSteps() {
 func (r *Run) mayFitBothSteps() bool {
 	rounds := time.Duration(leastRoundsAStep)
 	if r.Equilibrium.Market.some(integerOnly) {
-		rounds += rounds / 2
+		rounds = leastRoundsBesideAnEngine
 	}
 	return r.Budget.spare() >= 2*(rounds*r.Budget.roundTime()+r.Budget.dearCall())
 }

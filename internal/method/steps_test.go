@@ -46,7 +46,8 @@ func withSteps(t *testing.T, sheds func(*pb.Task) bool) *steppedTrial {
 func (m *steppedTrial) wantPublished(taken ...pb.Task_Step) *Agreement {
 	m.t.Helper()
 	agreement := m.version()
-	if got := m.stepOf[agreement.States["hub"]]; got != taken[len(taken)-1] || !slices.Equal(m.taken, taken) || agreement.NoGapBound != "" {
+	got, hasBound := m.stepOf[agreement.States["hub"]], agreement.NoGapBound == ""
+	if got != taken[len(taken)-1] || !slices.Equal(m.taken, taken) || hasBound != (got != noShedding) {
 		m.t.Errorf("it published %v after %v with the note %q, want %v", got, m.taken, agreement.NoGapBound, taken)
 	}
 	return agreement
