@@ -21,6 +21,12 @@ def counter_name(kind: str, item: str) -> str:
     return f"history/{kind}/{sha256(item.encode()).hexdigest()[:16]}"
 
 
+def budget_key(name: str, constraint: Mapping[str, Any]) -> str:
+    """Under which its past is kept, since a later file may use its name to limit something else."""
+    kind = constraint.get("type", "primary_energy")
+    return f"{name}/{kind}/{constraint.get('carrier_attribute', 'co2_emissions')}"
+
+
 def power_series(store: str) -> dict[str, int]:
     """The series whose sum, with these signs, is what a storage unit or a store gives."""
     if store.startswith("stores/"):

@@ -17,6 +17,7 @@ from pydantic import ValidationError
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
 from tieline.common.named_code import allow_solver, is_named
+from tieline.common.pypsa_plans import budget_key
 from tieline.common.solver_interface import Area, Dispatch, Engine, Solver
 from tieline.common.time_limit import interrupted_if_hung, watched_while_loading
 from tieline.external.engine import ProgramEngine
@@ -118,8 +119,10 @@ class OwnFile:
         trial = border_pb2.Brief(periods=periods, period_ms=brief.period_ms, ties=brief.ties)
         return self._read_whole(trial) if self.start and not brief.run else self.open(trial, {})
 
-    def budgets(self) -> list[str]:
-        return list(self.document.get("global_constraints") or ()) * (self.solver == "pypsa")
+    def budgets(self) -> dict[str, str]:
+        """By budget of a PyPSA file, the key under which plans keep its past."""
+        stated = self.document.get("global_constraints") if self.solver == "pypsa" else None
+        return {name: budget_key(name, each) for name, each in (stated or {}).items()}
 
     def level_series(self) -> dict[str, str]:
         """By store of a PyPSA file, the series of a plan that has its level."""

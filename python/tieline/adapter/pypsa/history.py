@@ -175,13 +175,30 @@ class History:
         return self._file.model_copy(update=changes)
 
     def with_real_budgets(self, file: NetworkFile) -> NetworkFile:
-        """What was used beyond the plans takes no more than is left, since no run could undo it."""
+        """What was used beyond the plans is forgiven as far as the open periods cannot undo it."""
         budgets = dict(file.global_constraints)
         for name, amount in self._area.file.get(REAL_STATE, {}).get("unspent", {}).items():
             if budget := budgets.get(name):
-                constant = max(budget.constant + amount, min(budget.constant, self.spent[name]))
+                least = self.spent[name] - sum(
+                    weight * self._rise_mwh(series, store)
+                    for series, store, weight in file.counted(budget)
+                    if isinstance(store, StorageUnit) and weight > 0
+                )
+                constant = max(budget.constant + amount, min(budget.constant, least))
                 budgets[name] = budget.model_copy(update={"constant": constant})
         return file.model_copy(update={"global_constraints": budgets})
+
+    def _rise_mwh(self, series: str, store: StorageUnit) -> float:
+        """By the horizon's end, if it keeps all the inflow that it may. It is not made to pump,
+        since there may be no power for that."""
+        hours, before_mwh = self._file.snapshot_hours, self.level_before(series, store)
+        due_mw = np.fmax(np.maximum(store.p_nom * store.p_min_pu, 0), store.p_set)
+        gains_mwh = hours * (store.inflow - due_mw / store.efficiency_dispatch)
+        shares, level_mwh = (1 - store.standing_loss) ** hours, before_mwh
+        most_mwh = np.fmin(store.range_mwh[1], store.set_mwh)
+        for share, gain_mwh, full_mwh in zip(shares, gains_mwh, most_mwh, strict=True):
+            level_mwh = min(max(share * level_mwh + gain_mwh, 0), full_mwh)
+        return float(level_mwh - before_mwh)
 
     def _closing_mwh(self, kind: str, name: str) -> float | None:
         """Where a cyclic store is to end, unless it is still free to choose."""

@@ -5,7 +5,7 @@ from functools import cache, partial
 import numpy as np
 
 from tieline.adapter import Area
-from tieline.adapter.pypsa.file import NetworkFile, StorageUnit, Store
+from tieline.adapter.pypsa.file import GlobalConstraint, NetworkFile, StorageUnit, Store
 from tieline.adapter.pypsa.forced_inflow import forced_inflows_mw
 from tieline.adapter.pypsa.gap import limits_of
 from tieline.adapter.pypsa.history import History, stated_level, stated_state
@@ -13,7 +13,7 @@ from tieline.area.model.eras import Eras, StoreData, UnitData, Weights
 from tieline.area.model.plant import Part
 from tieline.area.model.replay import Step, StoreRules, UnitRules
 from tieline.area.model.track import Leg, State, Track
-from tieline.common.pypsa_plans import PLANNED, counter_name, power_series
+from tieline.common.pypsa_plans import PLANNED, budget_key, counter_name, power_series
 
 
 def own_unit(file: NetworkFile, area: Area, history: History, name: str, first: int) -> Part[State]:
@@ -49,11 +49,15 @@ def unit_data(file: NetworkFile, name: str, first: int) -> Eras[UnitData]:
         key: (file.snapshot_hours * each.per_mwh(weight, generator.efficiency)).tolist()
         if (weight := file.weight(each, generator))
         else [0.0] * len(generator.efficiency)
-        for key, each in file.global_constraints.items()
+        for key, each in _budgets(file).items()
     }
     budgets = [tuple(zip(uses, use, strict=True)) for use in zip(*uses.values(), strict=True)]
     data = (UnitData(each, limits, generator.committable) for each in budgets or [()])
     return Eras.of(enumerate(data, first))
+
+
+def _budgets(file: NetworkFile) -> dict[str, GlobalConstraint]:
+    return {budget_key(name, dict(each)): each for name, each in file.global_constraints.items()}
 
 
 def _track(ends: list[State], first: int) -> Track[State]:
@@ -73,13 +77,13 @@ def _store(file: NetworkFile, name: str) -> tuple[StorageUnit | Store, str, str]
 
 def store_data(file: NetworkFile, area: Area, name: str, first: int, since: int) -> Eras[StoreData]:
     store, hours = _store(file, name)[0], file.snapshot_hours
-    weights = ((key, file.weight(each, store)) for key, each in file.global_constraints.items())
+    weights = ((key, file.weight(each, store)) for key, each in _budgets(file).items())
     data = StoreData(
         None,
         float(store.range_mwh[1].max()),
         float(1 - (1 - store.standing_loss[0]) ** hours),
         _links(file, store),
-        tuple((key, weight) for key, weight in weights if weight and not store.is_cyclic),
+        tuple((key, 0.0 if store.is_cyclic else weight) for key, weight in weights),
     )
     if isinstance(store, Store):
         return Eras([since], [data])

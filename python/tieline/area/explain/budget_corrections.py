@@ -30,14 +30,14 @@ class BudgetCorrections:
         file, brief, real = step.term.file, step.term.brief, step.term.record
         if not isinstance(file, OwnFile):
             return {}
-        savings = [*self._of_units(step, plant, own), *self._of_stores(step, plant, own)]
-        earlier = {name: each.seen_later(step.shift) for name, each in self._settled.items()}
         begins = step.first - file.first_period(brief)
+        savings = [*self._of_units(step, plant, own), *self._of_stores(step, plant, own, begins)]
+        earlier = {name: each.seen_later(step.shift) for name, each in self._settled.items()}
         self._settled = budgets.unspent(earlier, savings, begins, -brief.periods)
         more = budgets.unspent(earlier, savings, begins, step.first)
         amounts = {
-            name: real.unspent.get(name, 0) + (more[name].state if name in more else 0)
-            for name in file.budgets()
+            name: real.unspent.get(name, 0) + (more[key].state if key in more else 0)
+            for name, key in file.budgets().items()
         }
         return {name: amount for name, amount in amounts.items() if amount}
 
@@ -57,14 +57,19 @@ class BudgetCorrections:
                 tracks.append(folded(track, facts, UnitRules(pair.eras), -step.term.brief.periods))
             pair.real, pair.own = tracks
 
-    def _of_stores(self, step: Step, plant: Plant, own: Initial) -> Iterator[Saving]:
+    def _of_stores(self, step: Step, plant: Plant, own: Initial, begins: int) -> Iterator[Saving]:
         for key, pair in self.stores.items():
+            pair.hear(step.stores.get(key, key), step)
             pair.catch_up(key, step, store_track)
             if name := step.stores.get(key):
                 pair.learn(plant.store_data(name, step.first, step.first), step.first)
             for sign, track, record in (-1, pair.real, step.term.record), (1, pair.own, own):
-                opening = record.store_openings(key).get(step.first)
-                yield from _times(sign, budgets.saved_by_store(track, opening, pair.eras))
+                opening, began = record.store_openings(key).get(step.first), None
+                if name:
+                    rules = plant.store(name, step.first).rules(pair.eras)
+                    facts = Facts[float]((), pair.outages)
+                    began = budgets.level_as_budgets_began(begins, track, facts, rules)
+                yield from _times(sign, budgets.saved_by_store(track, opening, pair.eras, began))
 
 
 def _times(sign: int, savings: Iterator[Saving]) -> Iterator[Saving]:

@@ -7,8 +7,8 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from tieline.area.model.eras import Eras, StoreData, UnitData
-from tieline.area.model.replay import Facts, Trouble, UnitRules
-from tieline.area.model.track import Leg, Reading, State, Track
+from tieline.area.model.replay import Facts, Rules, Trouble, UnitRules, replay
+from tieline.area.model.track import Leg, Reading, S, State, Track
 
 
 class Saving(NamedTuple):
@@ -17,6 +17,13 @@ class Saving(NamedTuple):
     budget: str
     period: int
     amount: float
+
+
+class Began(NamedTuple):
+    """Where a store really stood at the file's start."""
+
+    period: int
+    level_mwh: float
 
 
 def is_counted(eras: Eras[UnitData] | Eras[StoreData]) -> bool:
@@ -31,8 +38,14 @@ def saved_by_unit(
     real_mw = _outputs_mw(track, facts, UnitRules(eras)) if facts or track.has_steps else {}
     for period, leg in _periods(track) if real_mw else ():
         if leg.is_planned and (mw := (leg.end or 0) - real_mw[period]):
-            for budget, per_mw in (todays | dict(eras.at(period).budgets)).items():
+            for budget, per_mw in _weights(todays, eras, period):
                 yield Saving(budget, period, mw * per_mw)
+
+
+def _weights(
+    todays: dict[str, float], eras: Eras[UnitData] | Eras[StoreData], period: int
+) -> Iterable[tuple[str, float]]:
+    return (todays | dict(eras.at(period).budgets)).items()
 
 
 def _outputs_mw(track: Track[State], facts: Facts[State], rules: UnitRules) -> dict[int, float]:
@@ -70,7 +83,7 @@ def _undenied(readings: Iterable[Reading[State]]) -> list[Reading[State]]:
     return kept[::-1]
 
 
-def _periods(track: Track[State]) -> Iterator[tuple[int, Leg[State]]]:
+def _periods(track: Track[S]) -> Iterator[tuple[int, Leg[S]]]:
     for first, leg in track.timed_legs():
         later = leg._replace(periods=1, opening=None)
         yield first, leg._replace(periods=1)
@@ -78,16 +91,32 @@ def _periods(track: Track[State]) -> Iterator[tuple[int, Leg[State]]]:
 
 
 def saved_by_store(
-    track: Track[float], opening: float | None, eras: Eras[StoreData]
+    track: Track[float], opening: float | None, eras: Eras[StoreData], began: Began | None
 ) -> Iterator[Saving]:
-    """PyPSA counts by how much its level has fallen. The counters lack the steps to its openings,
-    the last of which is at the track's end."""
-    level_mwh = track.planned
-    for period, leg in track.followed_by([Leg(1, opening=opening)]).timed_legs():
-        if leg.opening is not None:
-            for budget, per_mwh in eras.at(period - 1).budgets:
-                yield Saving(budget, period - 1, per_mwh * (leg.opening - level_mwh))
+    """PyPSA counts by how much its level has fallen since the budgets began.
+
+    A plan's counters lack the steps to its openings, the last of which is at the track's end. But a
+    budget that is newer than a period counts it by today's data, and from the level before.
+    """
+    todays, level_mwh = dict(eras.at(track.end).budgets), track.planned
+    for period, leg in _periods(track.followed_by([Leg(1, opening=opening)])):
+        step_mwh = 0 if leg.opening is None else leg.opening - level_mwh
+        uncounted_mwh = {budget: step_mwh for budget, _ in eras.at(period).budgets}
+        for budget, per_mwh in _weights(todays, eras, period - 1) if step_mwh else ():
+            yield Saving(budget, period - 1, per_mwh * uncounted_mwh.get(budget, 0))
+        if began and began.period == period:  # Later steps include what arose before then.
+            for budget, per_mwh in _weights(todays, eras, period):
+                mwh = level_mwh + uncounted_mwh.get(budget, 0) - began.level_mwh
+                yield Saving(budget, period, per_mwh * mwh)
         level_mwh = level_mwh if leg.end is None else leg.end
+
+
+def level_as_budgets_began(
+    period: int, track: Track[float], facts: Facts[float], rules: Rules[float]
+) -> Began | None:
+    if not track.period <= period < track.end:
+        return None
+    return Began(period, replay(track, facts, rules, period).real)
 
 
 def unspent(

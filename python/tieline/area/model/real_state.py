@@ -15,7 +15,7 @@ from tieline.area.model.eras import LEFT_OUT, Eras, StoreData, UnitData
 from tieline.area.model.openings import store_track, unit_track
 from tieline.area.model.plan import Initial, Plan, StoreAccount, UnitAccount, UnitState
 from tieline.area.model.plant import Plant
-from tieline.area.model.replay import missed_by, outages_of
+from tieline.area.model.replay import Missed, missed_by, outages_of
 from tieline.area.model.starting_state import Before, Kind, Replayed, Run
 from tieline.area.model.track import Past, S, State, Track, Tracks
 from tieline.common.pypsa_plans import units_with_a_state
@@ -58,9 +58,8 @@ def replayed(
     links: Iterable[str] = ()
     if isinstance(file, OwnFile):
         named = {*events.units, *events.outages, *events.ended, *past.units.by_name}
-        if file.budgets():
-            generators = file.document.get("generators", ())
-            named |= {name for name in generators if budgets.is_counted(unit_data(name, first))}
+        if file.budgets():  # A later file must know which of them these counted for nothing.
+            named |= {*file.document.get("generators", ())}
         units, stores = units_with_a_state(file.document, named), file.level_series()
         links = file.document.get("links", {}).keys() & {*events.outages, *events.ended}
     else:
@@ -84,17 +83,19 @@ def replayed(
     )
     unit_pasts = {name: of_units.replayed(name, name, past.units) for name in units}
     links_out = {name: of_units.so_far(name, name, past.units) for name in sorted(links)}
-    store_pasts = {}
+    store_pasts, missed = {}, {key: list[Missed]() for key in stores.values()}
     for name, key in stores.items():
-        missed = []
         for link, (track, facts) in links_out.items():
-            missed += missed_by(link, track, facts.outages, of_stores.eras(name, key, past.stores))
-        store_pasts[key] = of_stores.replayed(name, key, past.stores, missed)
+            eras = of_stores.eras(name, key, past.stores)
+            missed[key] += missed_by(link, track, facts.outages, eras)
+        store_pasts[key] = of_stores.replayed(name, key, past.stores, missed[key])
 
-    def savings(*, in_scenario: bool) -> list[Saving]:
+    def savings(begins: int, *, in_scenario: bool) -> list[Saving]:
         return [
             *_saved_by_units(of_units, past.units, unit_pasts, in_scenario=in_scenario),
-            *_saved_by_stores(of_stores, past.stores, stores, store_pasts),
+            *_saved_by_stores(
+                of_stores, past.stores, stores, store_pasts, missed, begins, in_scenario=in_scenario
+            ),
         ]
 
     unspent, settled = _budgets(run, past.stores, savings)
@@ -123,17 +124,17 @@ def _budgets(
     run: Run, stores: Tracks[float], savings: Callable[..., list[Saving]]
 ) -> tuple[dict[str, float], dict[str, Track[float]]]:
     """What each has left beyond its counters, and the checkpoints of those that have any."""
-    if not (isinstance(file := run.file, OwnFile) and (names := file.budgets())):
+    if not (isinstance(file := run.file, OwnFile) and (keys := file.budgets())):
         return {}, {}
     first = run.brief.from_period
     begins = first - file.first_period(run.brief)
-    settled = {name: each for name in names if (each := stores.by_name.get(_BUDGET + name))}
-    whole = budgets.unspent(settled, savings(in_scenario=True), begins, first)
+    settled = {key: each for key in keys.values() if (each := stores.by_name.get(_BUDGET + key))}
+    whole = budgets.unspent(settled, savings(begins, in_scenario=True), begins, first)
     if (bound := run.before.bound) is not None:
-        settled = budgets.unspent(settled, savings(in_scenario=False), begins, bound)
+        settled = budgets.unspent(settled, savings(begins, in_scenario=False), begins, bound)
     return (
-        {name: each.state for name, each in whole.items() if name in names and each.state},
-        {_BUDGET + name: each for name, each in settled.items()},
+        {name: whole[key].state for name, key in keys.items() if key in whole and whole[key].state},
+        {_BUDGET + key: each for key, each in settled.items()},
     )
 
 
@@ -153,12 +154,21 @@ def _saved_by_stores(
     tracks: Tracks[float],
     keys: Mapping[str, str],
     replayed: Mapping[str, Replayed[float]],
+    missed: Mapping[str, list[Missed]],
+    begins: int,
+    *,
+    in_scenario: bool,
 ) -> Iterator[Saving]:
     for key, name in (dict.fromkeys(tracks.by_name) | {k: n for n, k in keys.items()}).items():
         eras = stores.eras(name, key, tracks) if name else tracks.eras.get(key)
         if eras and budgets.is_counted(eras):
-            opening = replayed[key].opening if name else None
-            yield from budgets.saved_by_store(stores.so_far(name, key, tracks)[0], opening, eras)
+            track, facts = stores.so_far(name, key, tracks, in_scenario=in_scenario)
+            opening = began = None
+            if name:
+                facts, rules = replace(facts, missed=missed[key]), stores.part(name).rules(eras)
+                opening = replayed[key].opening
+                began = budgets.level_as_budgets_began(begins, track, facts, rules)
+            yield from budgets.saved_by_store(track, opening, eras, began)
 
 
 def _tracks(before: Tracks[S], replayed: Mapping[str, Replayed[S]]) -> Tracks[S]:
