@@ -10,9 +10,9 @@ from tests.known_issues import expect, known_issue
 
 
 @known_issue(
-    "known issue W3102: If a PyPSA budget counts a store that is refilled by pumping or by links, and"
-    " the store is measured lower than planned, later runs can overdraw the budget by up to that"
-    " difference. Begin a new file at the measurement, with what is then left."
+    "known issue W3102: If a PyPSA budget counts a store that is refilled by pumping or by links,"
+    " and the store is measured lower than planned, later runs can overdraw the budget by up to"
+    " that difference. Begin a new file at the measurement, with what is then left."
 )
 def test_water_that_was_drawn_ahead_of_pumping_is_not_forgiven():
     pumped = LAKE | {"p_min_pu": -1}
