@@ -34,7 +34,7 @@ So the last step starts from whichever are higher.
 
 ## What it costs
 
-**A run that would shed and has time for under about 45 rounds was refused,** until [it could forbid all shedding](bugs/h2970-a-hurried-update-is-refused.md). The safe step needed about 20. Tests that published with time for
+**A run that would shed and has time for under about 45 rounds is refused.** [Forbidding all shedding then](bugs/h2970-a-hurried-update-is-refused.md) was tried, and undone. The safe step needed about 20. Tests that published with time for
 22, 25 or 40 rounds now have 50 or expect the refusal, and those of a program and a class have 90 and 60 for 50.
 
 Beside an area at 40 s a call and with 900 s, none of 24 scarce updates was refused (`python -m bench.shedding_rehearsed 4000 12 whole congested --slow 40`).

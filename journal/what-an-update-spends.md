@@ -72,7 +72,7 @@ So an update that sheds takes 1.2 to 1.5 times the work of its cold run. That wa
 
 | Tried or weighed | Verdict |
 |---|---|
-| Forbid all shedding, where there is no time for both steps | Built: see [H2970](bugs/h2970-a-hurried-update-is-refused.md). |
+| Forbid all shedding, where there is no time for both steps | Built, and undone for its wrong answers: see [H2970](bugs/h2970-a-hurried-update-is-refused.md). |
 | The same whenever pricing with free levels sheds nothing | Weighed. It would start a large unit where a few MW are cheaper to shed. It is also the rare case: at a usual price of shedding, stores are emptied first. |
 | End the free step at its first agreement that sheds nothing | Weighed. Its search may find that shedding is cheaper, so this too buys time with money. |
 | An area proves that no flows could lower its shedding | Weighed. Nearly every tie relieves a pocket a little, so it would seldom succeed. |

@@ -146,9 +146,6 @@ func (r *Run) hasAgreed() bool { return r.hasAgreement() || r.Best != nil && r.B
 func (r *Run) publishable() *Agreement {
 	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.provenGap(), Prices: r.tiePrices(), WarmStart: r.warmStart(), Loops: r.loopRecords()}
 	result.NoGapBound, result.WideGap = r.noGapBound(), r.gapIsWide()
-	if reason := r.Steps.noGapBound(); reason != "" {
-		result.NoGapBound, result.WideGap = reason, true
-	}
 	for i, name := range r.Names {
 		result.States[name] = r.Best.States[i]
 	}

@@ -11,8 +11,7 @@ import (
 // No load may be shed for the sake of a store's final level. In a run that continues a version such a level has a price,
 // and no one price suits every outlet and every neighbour. So in a grid with such levels, the first agreement is published only
 // if no plan sheds. Otherwise two steps follow: with the levels free, and then with them priced and each area shedding no more than
-// it did then. A run that has no time for both forbids all shedding instead, which takes one. No agreement that sheds is published
-// otherwise, so such a run is refused if load must be shed.
+// it did then. Nothing else is ever published, so a run that has no time for them is refused.
 //
 // An area asks for a step, and says nothing else. It finds its caps in its own state. journal/load-before-levels.md has the options
 // and the measurements.
@@ -22,14 +21,11 @@ const (
 	pricedLevels   = pb.Task_STEP_PRICED_LEVELS
 	freeLevels     = pb.Task_STEP_FREE_LEVELS
 	cappedShedding = pb.Task_STEP_CAPPED_SHEDDING
-	noShedding     = pb.Task_STEP_NO_SHEDDING
 
 	// The search with free levels makes do with this share of the time.
 	freeStepShare = 0.4
 	// A step is counted on only if there is time for so many rounds, and so many calls to a slow area.
 	roundsAStep, slowCallsAStep = 40, 12
-	// None is shorter than this, with one call to any slow area.
-	leastRoundsAStep, leastRoundsBesideAnEngine = 17, 30
 )
 
 // steps is the part of a run's state that lasts from one of its negotiations to the next.
@@ -79,7 +75,7 @@ func (s *steps) statesInUse(area int) []uint64 {
 }
 
 func (s *steps) isUnsafe(area int, state uint64) bool {
-	return (s.Now == pricedLevels || s.Now == noShedding) && slices.Contains(s.Unsafe[area], state)
+	return s.Now == pricedLevels && slices.Contains(s.Unsafe[area], state)
 }
 
 func (s *steps) mayShedForLevel(g *agreement) bool {
@@ -91,18 +87,10 @@ func (s *steps) mayShedForLevel(g *agreement) bool {
 	return false
 }
 
-// noGapBound says why a gap that counts from this step's caps proves nothing, or returns "".
-func (s *steps) noGapBound() string {
-	if s.Now != noShedding {
-		return ""
-	}
-	return "all shedding was forbidden for lack of time, although some may be cheaper"
-}
-
 // OwesSteps reports whether the run has yet to end the steps that keep load from being shed for a level.
 func (r *Run) OwesSteps() bool {
 	s := &r.Steps
-	return s.Now == freeLevels || (s.Now == cappedShedding || s.Now == noShedding) && !r.hasAgreed() || r.Best != nil && s.mayShedForLevel(r.Best)
+	return s.Now == freeLevels || s.Now == cappedShedding && !r.hasAgreed() || r.Best != nil && s.mayShedForLevel(r.Best)
 }
 
 // staysSafe reports whether the run had better keep its best agreement than take up the steps for a cheaper one.
@@ -121,9 +109,6 @@ func (r *Run) yieldsToNextStep() bool {
 // conclude takes up a negotiation whose branches have all ended.
 func (r *Run) conclude(main *branch) {
 	switch s := &r.Steps; {
-	case s.Now == noShedding && r.Failure != nil && r.Failure.Refusal == pb.Run_REFUSAL_NO_AGREEMENT: // The files allow more.
-		r.Failure = nil
-		r.beginStep(freeLevels)
 	case r.Failure != nil:
 	case s.Now == freeLevels && !r.converged(): // What that sheds would be no cap to trust.
 		r.beginStep(freeLevels)
@@ -150,21 +135,8 @@ func leaveForSteps(b *branch) stage {
 
 func (r *Run) takeSteps() {
 	r.Best, r.Steps.Unsafe = nil, make([][]uint64, len(r.Names))
-	step := freeLevels
-	if r.Steps.Now != noShedding {
-		if r.Steps.Earlier = r.smallCheckpoint(); !r.mayFitBothSteps() {
-			step = noShedding
-		}
-	}
-	r.beginStep(step)
-}
-
-func (r *Run) mayFitBothSteps() bool {
-	rounds := time.Duration(leastRoundsAStep)
-	if r.Equilibrium.Market.some(integerOnly) {
-		rounds = leastRoundsBesideAnEngine
-	}
-	return r.Budget.spare() >= 2*(rounds*r.Budget.roundTime()+r.Budget.dearCall())
+	r.Steps.Earlier = r.smallCheckpoint()
+	r.beginStep(freeLevels)
 }
 
 func (r *Run) beginStep(step pb.Task_Step) {

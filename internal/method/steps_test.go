@@ -46,8 +46,7 @@ func withSteps(t *testing.T, sheds func(*pb.Task) bool) *steppedTrial {
 func (m *steppedTrial) wantPublished(taken ...pb.Task_Step) *Agreement {
 	m.t.Helper()
 	agreement := m.version()
-	got, hasBound := m.stepOf[agreement.States["hub"]], agreement.NoGapBound == ""
-	if got != taken[len(taken)-1] || !slices.Equal(m.taken, taken) || hasBound != (got != noShedding) {
+	if got := m.stepOf[agreement.States["hub"]]; got != taken[len(taken)-1] || !slices.Equal(m.taken, taken) || agreement.NoGapBound != "" {
 		m.t.Errorf("it published %v after %v with the note %q, want %v", got, m.taken, agreement.NoGapBound, taken)
 	}
 	return agreement
@@ -108,37 +107,6 @@ func TestShortOfTimeAnAgreementThatShedsDoesNotReplaceOneThatIsSafe(t *testing.T
 		}
 		m.wantPublished(taken...)
 	}
-}
-
-func TestWithoutTimeForBothStepsAllSheddingIsForbidden(t *testing.T) {
-	hurried := func(spoil func(*pb.Task, *pb.Answer)) *steppedTrial {
-		m := withSteps(t, inEveryAnswer)
-		for _, a := range m.traders {
-			a.takes = func(task *pb.Task) time.Duration {
-				if task.Step == firstStep || task.Step == pricedLevels {
-					return trialDeadline / 40
-				}
-				return time.Second
-			}
-		}
-		gateway := m.border
-		m.border = func(call Call, answer *pb.Answer) *pb.Answer {
-			if call.Area == "east" && call.Task.Step == noShedding {
-				spoil(call.Task, answer)
-			}
-			return gateway(call, answer)
-		}
-		return m
-	}
-	hurried(func(*pb.Task, *pb.Answer) {}).wantPublished(firstStep, pricedLevels, noShedding)
-
-	all := []pb.Task_Step{firstStep, pricedLevels, noShedding, freeLevels, cappedShedding}
-	hurried(func(_ *pb.Task, answer *pb.Answer) { answer.Status = pb.Answer_STATUS_INFEASIBLE }).wantPublished(all...)
-	hurried(func(task *pb.Task, answer *pb.Answer) {
-		if inPlans(task) {
-			answer.WantedStep = freeLevels
-		}
-	}).wantPublished(all...)
 }
 
 func TestCapsAreNotTakenFromAnAgreementThatHasNotConverged(t *testing.T) {

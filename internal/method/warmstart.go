@@ -118,7 +118,7 @@ func (r *Run) warmStart() []byte {
 
 func (r *Run) settled() settled {
 	switch {
-	case r.Best == nil || r.Steps.Now == noShedding: // A run with more time has another problem.
+	case r.Best == nil:
 	case r.Base.Unchanged && r.Best.Held && r.Attempts == 0 && r.Equilibrium.Proof == nil:
 		return r.Base.Settled
 	case r.Equilibrium.Proof == nil && r.hasBound() && r.Best.GapBound <= r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded:

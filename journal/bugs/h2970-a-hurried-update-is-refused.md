@@ -1,6 +1,6 @@
 # H2970: a hurried update that would shed for a level was refused
 
-**State:** fixed.
+**State:** open. One fix was undone.
 
 **Found by** a second reader of the changed tests.
 
@@ -10,12 +10,11 @@ round, an update behind a congested line was refused with 22 s or 40 s, and one 
 **Cause.** The safe step took about 20 rounds, and [was deleted](../load-before-levels.md), since it was only a higher price and could shed too. The two steps that
 remain need about 45.
 
-**Fix.** A run without time for both takes one step in which every area's cap is zero. Its agreement counts only if no plan sheds, since some
-engines cannot be told a cap. If the areas prove that load must be shed, the run goes on to the two steps. The four cases are published after 19, 19, 21 and 36 s.
+**Tried.** In b93d5962, a run without time for both took one step in which every area's cap was zero. If the areas proved that load must be shed, it went on to the two steps.
+The four cases were published after 19, 19, 21 and 36 s. But the step had to be chosen by the time alone, and the two usual ones take from 20 to over 42 rounds. An independent test then found
+[a false bound](w3200-hurried-update-had-a-false-bound.md), [a schedule that was 54% dear](w3202-hurried-update-shuns-cheaper-shedding.md) and [new refusals](h3201-hurried-update-that-must-shed.md), all where the two steps would have fitted.
+A wrong answer is worse than a refusal, so it was undone.
 
-**Cost.** Such a version may run a unit that is dearer than shedding ([W3202](w3202-hurried-update-shuns-cheaper-shedding.md)), and so
-[has no bound](w3200-hurried-update-had-a-false-bound.md). A hurried update that must shed is still refused, and
-[needs a later deadline than before](h3201-hurried-update-that-must-shed.md).
+**Not tried.** Keeping such an agreement in reserve while the two steps go on needs no threshold. But each step starts over, so the areas would have to keep an earlier step's plans.
 
-**Test.** `test_a_neighbours_store_relieves_a_line_in_a_great_hurry`, `test_a_program_sheds_nothing_for_a_level_in_a_great_hurry`,
-`test_a_hurried_run_that_must_shed_never_does_so_for_a_level` and `TestWithoutTimeForBothStepsAllSheddingIsForbidden`.
+**Test.** `test_a_neighbours_store_relieves_a_line_in_a_great_hurry` and `test_a_program_sheds_nothing_for_a_level_in_a_great_hurry` are expected to fail.

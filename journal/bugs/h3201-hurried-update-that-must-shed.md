@@ -1,6 +1,6 @@
 # H3201: a hurried update that must shed loses time by forbidding it
 
-**State:** open, and narrower.
+**State:** fixed.
 
 **Found by** an independent test that rehearsed one update at a range of deadlines.
 
@@ -12,4 +12,6 @@ cf1a10e0 published it with each of them.
 **Tried.** [A lower threshold](w3200-hurried-update-had-a-false-bound.md) publishes it with 50 s. No threshold suits every study, since the steps took from 20 to over 42 rounds.
 Running the step beside the one with free levels would need a second negotiation in one run, and was not tried.
 
-**Test.** `test_a_hurried_update_that_must_shed_loses_no_time_forbidding_it` is expected to fail.
+**Fix.** [The step was undone](h2970-a-hurried-update-is-refused.md). No release had it.
+
+**Test.** `test_a_hurried_update_that_must_shed_is_published`.

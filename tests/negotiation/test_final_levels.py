@@ -1,6 +1,7 @@
 """A final level gives way before load is shed or a run is refused, and no sooner."""
 
 import json
+from contextlib import contextmanager
 
 import highspy
 import numpy as np
@@ -15,6 +16,7 @@ from tieline.study import load_study
 from bench.rehearsal import Setting, rehearse
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import write_json
+from tests.known_issues import expect, known_issue
 from tests.negotiation.merit_order import COMMAND, sources
 
 PUMP = {"discharge_mw": 100, "charge_mw": 100, "capacity_mwh": 400, "initial_mwh": 400}
@@ -344,17 +346,37 @@ def test_nor_is_it_behind_a_line_and_with_even_less_time_the_run_is_refused(run,
         shed_mwh(170, 16)
 
 
+NO_TIME_FOR_THE_STEPS = known_issue(
+    "known issue H2970: An update that would shed load for a store's final level is refused unless"
+    " it has time for about 45 rounds, or up to twice that beside an engine, although a schedule"
+    " without shedding can be agreed in half the time. Give it a later deadline."
+)
+
+
+@contextmanager
+def expecting_a_version():
+    try:
+        yield
+    except RefusedError as refusal:
+        expect("deadline" not in str(refusal), refusal)
+        raise
+
+
+@NO_TIME_FOR_THE_STEPS
 @pytest.mark.parametrize(("reactance", "deadline_s"), [(None, 22), (0.1, 22), (None, 40)])
 def test_a_neighbours_store_relieves_a_line_in_a_great_hurry(run, reactance, deadline_s):
     a = area(0) | {"storage": {"s": PUMP | {"charge_mw": 0}}}
     base = run(a, with_pocket(100, "y"), reactance=reactance)[0]
     setting = HURRIED | {"reactance": reactance, "deadline_s": deadline_s}
-    _, checked, level_mwh = run(a, with_pocket(170, "y"), base, 4, **setting)
+    with expecting_a_version():
+        _, checked, level_mwh = run(a, with_pocket(170, "y"), base, 4, **setting)
     assert (level_mwh, checked.shed_mwh) == pytest.approx((400 - 40, 0), abs=2)
 
 
+@NO_TIME_FOR_THE_STEPS
 def test_a_program_sheds_nothing_for_a_level_in_a_great_hurry(run):
-    test_nor_does_a_neighbour_with_an_engine_shed_load_to_refill_it(run, "program", HURRIED)
+    with expecting_a_version():
+        test_nor_does_a_neighbour_with_an_engine_shed_load_to_refill_it(run, "program", HURRIED)
 
 
 def test_a_calm_update_with_lines_keeps_its_level_and_its_bound(run):

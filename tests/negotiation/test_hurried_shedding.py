@@ -7,7 +7,6 @@ from tieline.study.documents import write_json
 
 from bench.rehearsal import Setting, rehearse
 from tests.catalogue.handmade import unit_document
-from tests.known_issues import expect, known_issue
 
 PUMP = {"discharge_mw": 100, "charge_mw": 100, "capacity_mwh": 400, "initial_mwh": 400}
 DEAR_PEAKER, SMALL_PEAKER = unit_document(0, 150, 900), unit_document(0, 50, 250)
@@ -37,7 +36,7 @@ def after_a_trip(negotiator, tmp_path):
     return update
 
 
-def test_a_version_with_all_shedding_forbidden_claims_no_false_bound(after_a_trip):
+def test_a_hurried_update_claims_no_false_bound(after_a_trip):
     least = after_a_trip(DEAR_PEAKER, 900)[1].cost
     done, checked = after_a_trip(DEAR_PEAKER, 36)
     assert done.gap_bound is None or checked.cost - done.gap_bound <= least
@@ -50,21 +49,10 @@ def test_fifty_rounds_are_enough_for_both_steps(after_a_trip, peaker, shed_mwh):
     assert checked.shed_mwh == pytest.approx(shed_mwh, abs=2)
 
 
-@known_issue(
-    "known issue W3202: Beside a store with a final level, an update with time for under about 50"
-    " rounds sheds nothing even where a unit is dearer than shedding. One was 54% dear. It has"
-    " `wide_gap` set and no bound. Run again with a later deadline."
-)
 def test_a_hurried_update_sheds_where_that_is_cheaper(after_a_trip):
-    shed_mwh = after_a_trip(DEAR_PEAKER, 36)[1].shed_mwh
-    expect(shed_mwh == pytest.approx(400, abs=2), shed_mwh)
+    assert after_a_trip(DEAR_PEAKER, 36)[1].shed_mwh == pytest.approx(400, abs=2)
 
 
-@known_issue(
-    "known issue H3201: Beside a store with a final level, an update that must shed load is refused"
-    " with time for under about 50 rounds, although 44 can be enough. Give it a later deadline."
-)
-def test_a_hurried_update_that_must_shed_loses_no_time_forbidding_it(after_a_trip):
+def test_a_hurried_update_that_must_shed_is_published(after_a_trip):
     done, _ = after_a_trip(SMALL_PEAKER, 44)
-    assert done.result or done.reason == "deadline"
-    expect(done.result, done.reason)
+    assert done.result, done.reason

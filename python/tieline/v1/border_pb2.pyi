@@ -432,10 +432,6 @@ class Task(_message.Message):
         """Such levels cost nothing to miss. The state of a plan remembers what it sheds."""
         STEP_CAPPED_SHEDDING: Task._Step.ValueType  # 2
         """They have their prices again, and the area sheds no more than in the plan of the step before that `from_state` leads back to."""
-        STEP_NO_SHEDDING: Task._Step.ValueType  # 5
-        """In place of those two, where there is no time for them: the levels have their prices, and the area is to shed nothing.
-        An answer whose plan sheds even so asks for STEP_FREE_LEVELS.
-        """
 
     class Step(_Step, metaclass=_StepEnumTypeWrapper):
         """Step keeps load from being shed for the sake of a store's final level. Most runs need only one negotiation."""
@@ -448,10 +444,6 @@ class Task(_message.Message):
     """Such levels cost nothing to miss. The state of a plan remembers what it sheds."""
     STEP_CAPPED_SHEDDING: Task.Step.ValueType  # 2
     """They have their prices again, and the area sheds no more than in the plan of the step before that `from_state` leads back to."""
-    STEP_NO_SHEDDING: Task.Step.ValueType  # 5
-    """In place of those two, where there is no time for them: the levels have their prices, and the area is to shed nothing.
-    An answer whose plan sheds even so asks for STEP_FREE_LEVELS.
-    """
 
     STEP_FIELD_NUMBER: _builtins.int
     FROM_STATE_FIELD_NUMBER: _builtins.int

@@ -173,9 +173,6 @@ const (
 	Task_STEP_FREE_LEVELS Task_Step = 1
 	// They have their prices again, and the area sheds no more than in the plan of the step before that `from_state` leads back to.
 	Task_STEP_CAPPED_SHEDDING Task_Step = 2
-	// In place of those two, where there is no time for them: the levels have their prices, and the area is to shed nothing.
-	// An answer whose plan sheds even so asks for STEP_FREE_LEVELS.
-	Task_STEP_NO_SHEDDING Task_Step = 5
 )
 
 // Enum value maps for Task_Step.
@@ -185,14 +182,12 @@ var (
 		4: "STEP_PRICED_LEVELS",
 		1: "STEP_FREE_LEVELS",
 		2: "STEP_CAPPED_SHEDDING",
-		5: "STEP_NO_SHEDDING",
 	}
 	Task_Step_value = map[string]int32{
 		"STEP_UNSPECIFIED":     0,
 		"STEP_PRICED_LEVELS":   4,
 		"STEP_FREE_LEVELS":     1,
 		"STEP_CAPPED_SHEDDING": 2,
-		"STEP_NO_SHEDDING":     5,
 	}
 )
 
@@ -6645,8 +6640,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\x128\n" +
 	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutside\x12/\n" +
 	"\n" +
-	"rated_ties\x18\x85\a \x03(\v2\x0f.tieline.v1.TieR\tratedTiesJ\x06\b\x84\x01\x10\x85\x01\"\x89\n" +
-	"\n" +
+	"rated_ties\x18\x85\a \x03(\v2\x0f.tieline.v1.TieR\tratedTiesJ\x06\b\x84\x01\x10\x85\x01\"\xf2\t\n" +
 	"\x04Task\x12*\n" +
 	"\x04step\x18\xb0\t \x01(\x0e2\x15.tieline.v1.Task.StepR\x04step\x12\x1d\n" +
 	"\n" +
@@ -6672,13 +6666,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bappraise\x18= \x01(\v2\x18.tieline.v1.AppraiseTaskH\x00R\bappraise\x127\n" +
 	"\bdispatch\x18\xf0\x06 \x01(\v2\x18.tieline.v1.DispatchTaskH\x00R\bdispatch\x12+\n" +
 	"\x04note\x18\xf1\x06 \x01(\v2\x14.tieline.v1.NoteTaskH\x00R\x04note\x12@\n" +
-	"\valternative\x18\x99\a \x01(\v2\x1b.tieline.v1.AlternativeTaskH\x00R\valternative\"\x80\x01\n" +
+	"\valternative\x18\x99\a \x01(\v2\x1b.tieline.v1.AlternativeTaskH\x00R\valternative\"j\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STEP_PRICED_LEVELS\x10\x04\x12\x14\n" +
 	"\x10STEP_FREE_LEVELS\x10\x01\x12\x18\n" +
-	"\x14STEP_CAPPED_SHEDDING\x10\x02\x12\x14\n" +
-	"\x10STEP_NO_SHEDDING\x10\x05\"\x04\b\x03\x10\x03B\x06\n" +
+	"\x14STEP_CAPPED_SHEDDING\x10\x02\"\x04\b\x03\x10\x03B\x06\n" +
 	"\x04kindB\x14\n" +
 	"\x12_expected_residualJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0fJ\x04\b\x19\x10\x1a\"\x8a\x01\n" +
 	"\x05Terms\x12\x1d\n" +

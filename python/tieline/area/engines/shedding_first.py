@@ -32,7 +32,7 @@ from tieline.common.arrays import Floats
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import FREE
 from tieline.study import OwnFile
-from tieline.study.statements import lists_shedding, shedding_among
+from tieline.study.statements import lists_shedding
 from tieline.v1.border_pb2 import FixTask, Task
 
 
@@ -92,17 +92,6 @@ def caps_of(inputs: AreaInputs, plan: Plan, room_mw: float) -> Caps:
         held_mw = (unit.reserve_mw - spare_mw).clip(0, unit.reserve_mw)
         series[name] = with_room(unit.output_mw + held_mw, 1)[first:]
     return Caps(with_room(plan.shortage(SHED) + np.zeros(inputs.brief.periods), 1), series)
-
-
-def no_shedding(inputs: AreaInputs) -> Caps:
-    """An own solver's series are known by those of the version that the run continues."""
-    names, brief = _slack_units(inputs), inputs.brief
-    if isinstance(inputs.content, OwnFile):
-        names = [
-            *(shedding_among(inputs.content.document, inputs.past.series, must_fit=False) or ())
-        ]
-    nothing = np.zeros(brief.periods)
-    return Caps(nothing, dict.fromkeys(names, nothing[brief.from_period :]))
 
 
 def by_bids(inputs: AreaInputs, planner: Planner, exports_mw: Floats) -> Plan:

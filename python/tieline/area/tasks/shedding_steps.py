@@ -12,7 +12,7 @@ from functools import cached_property
 
 import numpy as np
 
-from tieline.area.engines.shedding_first import can_shed, caps_of, has_levels, no_shedding, sheds
+from tieline.area.engines.shedding_first import can_shed, caps_of, has_levels, sheds
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.level_price import Caps
 from tieline.area.model.plan import Plan
@@ -26,7 +26,6 @@ Do = Callable[[Job], FinishJobRequest]
 _ROOM_MW = 0.1
 # The published prices are marginal costs under the area's own files, which have no caps.
 _PRICING_KINDS = "appraise", "dispatch", "note"
-_LATER_STEPS = Task.STEP_FREE_LEVELS, Task.STEP_CAPPED_SHEDDING, Task.STEP_NO_SHEDDING
 
 
 class SheddingSteps:
@@ -37,11 +36,8 @@ class SheddingSteps:
         self._later: tuple[tuple[int, bytes], Do] | None = None  # by its step and caps
 
     def do(self, job: Job, usual: Do, doer_for: Callable[[AreaInputs], Do]) -> FinishJobRequest:
-        if job.task.step in _LATER_STEPS:
+        if job.task.step in (Task.STEP_FREE_LEVELS, Task.STEP_CAPPED_SHEDDING):
             reply, wanted = self._do_later(job, usual, doer_for), Task.STEP_UNSPECIFIED
-            # Some solvers cannot be told a cap, and no earlier plan shows that this one can be met.
-            if job.task.step == Task.STEP_NO_SHEDDING and self._sheds_in(reply):
-                wanted = Task.STEP_FREE_LEVELS
         else:
             reply = usual(job)
             wanted = self._wanted_step(job.task, reply)
@@ -58,16 +54,12 @@ class SheddingSteps:
         is_asked = task.step == Task.STEP_PRICED_LEVELS
         if has_failed or not (is_asked or self.has_levels):
             return Task.STEP_UNSPECIFIED
-        if self._sheds_in(reply):
+        if reply.plan_json and self._can_shed and sheds(self._inputs, self._plan(reply.plan_json)):
             return Task.STEP_FREE_LEVELS
         # A relaxed answer that sheds has asked already.
         return reply.answer.wanted_step or (
             Task.STEP_UNSPECIFIED if is_asked else Task.STEP_PRICED_LEVELS
         )
-
-    def _sheds_in(self, reply: FinishJobRequest) -> bool:
-        plan_json = reply.plan_json
-        return bool(plan_json) and self._can_shed and sheds(self._inputs, self._plan(plan_json))
 
     def _do_later(
         self, job: Job, usual: Do, doer_for: Callable[[AreaInputs], Do]
@@ -77,8 +69,6 @@ class SheddingSteps:
         made_in, caps, state = job.state.split(b"\n", 2) if job.state else (b"", b"", b"")
         own_step = b"%d" % (step := job.task.step)
         job = Job(task=job.task, state=state if made_in == own_step else b"")
-        if step == Task.STEP_NO_SHEDDING and self._can_shed:
-            caps = caps or _written(no_shedding(self._inputs))
         if step == Task.STEP_FREE_LEVELS:
             reply = (self._doer(step, b"", doer_for) if self.has_levels else usual)(job)
             caps = self._caps_in(reply.plan_json) if reply.plan_json else b""
@@ -101,7 +91,8 @@ class SheddingSteps:
         return self._later[1]
 
     def _caps_in(self, plan_json: bytes) -> bytes:
-        return _written(caps_of(self._inputs, self._plan(plan_json), _ROOM_MW))
+        caps = caps_of(self._inputs, self._plan(plan_json), _ROOM_MW)
+        return json.dumps(caps, default=np.ndarray.tolist).encode()
 
     def _plan(self, plan_json: bytes) -> Plan:
         return Plan.from_json(self._inputs.name, self._inputs.brief.periods, plan_json)
@@ -109,10 +100,6 @@ class SheddingSteps:
     @cached_property
     def _can_shed(self) -> bool:
         return can_shed(self._inputs)
-
-
-def _written(caps: Caps) -> bytes:
-    return json.dumps(caps, default=np.ndarray.tolist).encode()
 
 
 def _read(caps: bytes) -> Caps | None:
