@@ -22,6 +22,26 @@ and a button's name that matched version 10 as well as version 1. Its other fail
 
 **A wrong guess.** That every shared cluster is meant to be healthy. The tests of refounding leave theirs without files or stores on purpose, and waited two minutes each.
 
+### The second shuffle
+
+`--shuffle 2` failed 17 tests in seven files. In each, an earlier test had changed the shared cluster, and the product was right.
+
+| File | Failed | What was left behind | Remedy |
+|---|---|---|---|
+| `cluster/test_benefit.py` | 7 | Going back to version 3 adds a sixth, which changes what was in force. | That test is `in_order`. |
+| `cluster/test_daily_limits.py` | 3 | The first test rolls the horizon from the first day, and loads 65 MW that the test of finer rows expects. The last leaves 9,000 MW, beside which 81 MW are not wider. | Those three are `in_order`. |
+| `cluster/test_backup_keys.py` | 1 | The new machine's test gives the third replica a new key. | It is `in_order`. |
+| `cluster/test_own_archives.py` | 1 | One test loses the first plan for good, and the next deletes the replicas' own archives, so that no file was left to damage. | Both are `in_order`. |
+| `cluster/test_starting_state.py` | 1 | Any version. The first test ramps from `flow_t0_mw`, which after a gap counts only at the grid's own `start`. | It is `in_order`. |
+| `page/test_changes.py` | 2 | Refused runs. The control room's page shows them for twelve hours, even after a later version, unless they are acknowledged. | The two tests acknowledge earlier refusals first, and still demand a page without any alarm. |
+| `page/test_why.py` | 2 | The absent area's test adds version 4, and the others expect version 3. | It is `in_order`. |
+
+The causes were read from the tests and their failures. That of `test_changes.py` was also repeated with two tests, and the alarm that stayed was REFUSED.
+
+The seven files' 49 tests then passed once in their written order and once with `--shuffle 2`, side by side with `--dist loadgroup`.
+A mark changes what a seed draws, so this was not the order that had failed. Both mended tests of the page did run after a refusal.
+The two unmarked tests of `test_own_archives.py` also passed in reverse. No other seed was tried on these files.
+
 ## A test that timed the machine
 
 `test_an_engine_that_may_be_too_poor_for_a_run_is_not_passed_in_silence` failed once on busy cores. With its seed, HiGHS is slow to prove one call. At the limit of 28 s it stopped

@@ -56,6 +56,7 @@ def test_a_damaged_backup_is_refused(stopped, tmp_path):
         assert not (replica.data_dir / "member").exists()
 
 
+@pytest.mark.in_order  # It replaces a replica's key, and the party's.
 def test_a_new_machine_restores_it_with_the_partys_keys_even_after_rotations(stopped):
     (*_, replica), party, backup = stopped
     party.enrol(replica.folder, "gateway", replica.name)

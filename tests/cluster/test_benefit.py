@@ -230,8 +230,8 @@ def test_bad_input_is_named(rig):
     ask(rig, "south", start=DAYS[3], end="2031-01-01T00:00Z").assert_bad_input("no version")
 
 
+@pytest.mark.in_order  # It adds a version, which changes what was in force.
 def test_versions_that_were_gone_back_from_do_not_count(rig):
-    """It comes last, since it adds a version."""
     rig.run("--back-to", 3, "--from-period", 5).json()
     found = json.loads(ask(rig, "south", "--json", end=DAYS[2]).stdout)
     assert [period["version"] for period in found["periods"]] == [1, 1, 2, 3, 3, 6, 6, 6]

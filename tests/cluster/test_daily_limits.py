@@ -32,6 +32,7 @@ def flows_mw(rig, day):
     return pytest.approx(json.loads((out / "schedule.json").read_text())["flows"]["link"], abs=0.5)
 
 
+@pytest.mark.in_order  # It rolls the horizon from the first day to the third.
 def test_a_table_narrows_its_periods_and_the_usual_limit_holds_in_all_others(rig):
     loaded = load(rig, "time,link\n2030-01-01T06:00Z,60\n2030-01-02T18:00Z,70", "--json").json()
     assert loaded["series"] == ["link.limit_mw"]
@@ -63,6 +64,7 @@ def test_a_wider_limit_comes_with_a_warning(rig):
     assert "both operators" in load(rig, "time,link\n2031-01-01T00:00Z,81").stderr
 
 
+@pytest.mark.in_order  # The 65 MW are those of the first test's table.
 def test_a_period_gets_the_tightest_of_its_finer_rows(rig):
     rows = (f"2030-01-03T{hour:02}:00Z,{mw},{mw}" for hour, mw in ((6, 70), (8, 20), (10, 60)))
     table = "\n".join(["time,link,link.reverse_limit_mw", *rows])
@@ -70,6 +72,7 @@ def test_a_period_gets_the_tightest_of_its_finer_rows(rig):
     assert flows_mw(rig, 2) == [TIE_MW, 20, 65, *[TIE_MW] * 5]
 
 
+@pytest.mark.in_order  # It leaves a limit of 9,000 MW.
 def test_an_operator_accepts_no_wider_limit_by_loading_what_files_wrote(rig):
     own, study = ("--dir", rig.folder / "credentials/areas/north"), rig.new_result()
 

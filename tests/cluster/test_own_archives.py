@@ -119,6 +119,7 @@ def test_a_backup_gathers_the_files_and_a_restore_spreads_them(rig, tmp_path: Pa
     rig.up()
 
 
+@pytest.mark.in_order  # It loses the first plan for good.
 def test_a_file_that_no_replica_has_is_reported_until_a_person_gives_it_up(rig, tmp_path: Path):
     group = Cluster.open(rig.folder).replicas(NORTH)
     for replica in group:
@@ -133,6 +134,7 @@ def test_a_file_that_no_replica_has_is_reported_until_a_person_gives_it_up(rig, 
     assert read(rig, 2) == rig.before[1]
 
 
+@pytest.mark.in_order  # It does away with the replicas' own archives.
 def test_a_group_can_change_to_a_shared_folder(rig):
     cluster = Cluster.open(rig.folder)
     for replica in replicas(rig):

@@ -81,6 +81,7 @@ def pair(running: Pair) -> Pair:
     return running
 
 
+@pytest.mark.in_order  # It ramps from `flow_t0_mw`, so no version may come before it.
 def test_a_version_under_a_scenario_does_not_change_what_came_before_its_horizon(
     pair: Pair,
 ) -> None:

@@ -7,8 +7,8 @@ from pathlib import Path
 from playwright.sync_api import Page, expect
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, write_json
-from tests.page.browser import IN_BROWSER, alarm, amend, cells, moment, region
-from tests.page.room import TimedRoom
+from tests.page.browser import IN_BROWSER, alarm, amend, cells, moment, press, region
+from tests.page.room import TimedRoom, read
 
 pytestmark = IN_BROWSER
 OWN = "--gateway", "--area", NORTH
@@ -20,11 +20,18 @@ def busiest_tie(room: TimedRoom) -> str:
     return max(flows, key=lambda tie: abs(flows[tie][LAST]))
 
 
+def begin_shift(room: TimedRoom, page: Page) -> None:
+    """Other tests' refusals are news for twelve hours, unless they are acknowledged."""
+    page.goto(link := room.link())
+    if read(link, "GetOverview").get("refusals"):
+        press(page, "Acknowledge")
+
+
 def test_a_tie_that_is_out_but_still_used_is_marked_until_a_run_avoids_it(
     timed: TimedRoom, page: Page
 ) -> None:
     tie = busiest_tie(timed)
-    page.goto(timed.link())
+    begin_shift(timed, page)
     page.get_by_label("Period").fill(str(LAST))
     assert timed("outage", tie, "--from", LAST).status == 0
     expect(alarm(page, "OUTAGE")).to_contain_text(f"still uses {tie}, which is out of service")
@@ -48,7 +55,7 @@ def test_a_limit_that_was_lowered_is_marked_until_it_is_raised_again(
     tie, path = busiest_tie(timed), timed.study / "grid.json"
     original, grid = (json.loads(path.read_bytes()) for _ in range(2))
     grid["ties"][tie] |= {"limit_mw": 1, "reverse_limit_mw": 1}
-    page.goto(timed.link())
+    begin_shift(timed, page)
     write_json(path, grid)
     assert timed("load").status == 0
     expect(alarm(page, "LIMIT")).to_contain_text(f"is over the present limit of {tie}")

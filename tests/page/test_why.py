@@ -118,6 +118,7 @@ def test_an_area_that_is_cut_off_with_a_standing_vote_keeps_its_plan(own, page):
     expect(alarm(page, "CUT OFF")).to_have_count(0)
 
 
+@pytest.mark.in_order  # It adds a version, and the tests above expect the third.
 def test_both_pages_say_that_an_area_was_absent(own, page):
     with own.paused(f"{NORTH}-gateway-0"):
         run = own.run("--allow-hold", "--from-period", 3, "--improve-for", "0s").json()
