@@ -6,6 +6,6 @@
 
 **Cause.** Spill is free, and while the turbine is full, water above the final level is worth nothing within the horizon. Both solvers then returned the lowest level.
 
-**Fix.** As a plan is assembled, its levels are raised to what the store can hold with the planned powers. The powers and the cost stay as they are. A tiny value on water would have shown in prices and bounds. A program's plan is published as it made it, and a PyPSA network spills as PyPSA's own model may, which `spill_cost` prevents.
+**Fix.** As a plan is assembled, its levels are raised to what the store can hold with the planned powers. The powers and the cost stay as they are. A tiny value on water would have shown in prices and bounds. A program's plan is published as it made it, and PyPSA networks were left to `spill_cost` until [W3183](w3183-a-pypsa-lake-spills.md).
 
 **Test.** `test_a_reservoir_spills_only_what_it_cannot_hold`.

@@ -54,3 +54,12 @@ class Recounts(Protocol):
     def is_miscounted(self, plan: Mapping[str, Floats]) -> bool:
         """Whether these open periods were planned by the wrong ones."""
         ...
+
+
+@runtime_checkable
+class KeepsWater(Protocol):
+    """An engine whose own plans spill only what their stores cannot hold."""
+
+    def spills_needlessly(self, plan: Mapping[str, Floats]) -> bool:
+        """In these open periods."""
+        ...

@@ -17,6 +17,7 @@ from tieline.adapter.pypsa.outages import taken_out
 from tieline.adapter.pypsa.plant import own_store, own_unit, store_data, unit_data
 from tieline.adapter.pypsa.reach import level_limits, with_reachable_set_points
 from tieline.adapter.pypsa.rules import Rules
+from tieline.adapter.pypsa.spill import without_needless_spill
 from tieline.adapter.pypsa.translation import PypsaTranslation
 from tieline.area.model.eras import Eras, StoreData, UnitData
 from tieline.area.model.level_price import Miss
@@ -75,7 +76,8 @@ class PypsaSolver(Solver):
             self._model = MatrixModel(area)
         if (solution := self._model.solve(request)) is None:
             return None
-        return replace(solution, plan={**solution.plan, **self._history.counters(solution.plan)})
+        plan = {**solution.plan, **without_needless_spill(self._file, solution.plan)}
+        return replace(solution, plan={**plan, **self._history.counters(plan)})
 
     def conflict(self, first_period: int) -> str:
         return self._model.conflict(first_period) if self._model else ""
@@ -165,6 +167,9 @@ class PypsaSolver(Solver):
 
     def is_miscounted(self, plan: Mapping[str, Floats]) -> bool:
         return self._history.is_miscounted(plan)
+
+    def spills_needlessly(self, plan: Mapping[str, Floats]) -> bool:
+        return bool(without_needless_spill(self._file, plan))
 
     def _rules(self, dispatch: Dispatch) -> Rules:
         history = self._history.as_seen_by(dispatch.plan)

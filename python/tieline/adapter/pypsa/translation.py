@@ -11,6 +11,7 @@ from tieline.adapter.pypsa.as_component import ComponentDraft
 from tieline.adapter.pypsa.as_unit import as_unit
 from tieline.adapter.pypsa.file import PLANNED_SERIES, Generator, NetworkFile
 from tieline.adapter.pypsa.history import History
+from tieline.adapter.pypsa.spill import without_needless_spill
 from tieline.area.model.translation import UntranslatableError
 from tieline.common.arrays import Floats
 from tieline.common.power_flow import PowerFlow, SwitchedPowerFlow
@@ -111,6 +112,7 @@ class PypsaTranslation:
             reactances = [line.reactance for line in lines]
             power_flow = SwitchedPowerFlow(len(self.buses), ends, reactances, *tables)
             series |= zip(self._lines, power_flow.flows_mw(injections_mw), strict=True)
+        series |= without_needless_spill(self._file, series)
         return series | self._history.counters(series)
 
     def _tie_bus(self, tie: str) -> int:

@@ -15,7 +15,7 @@ from tieline.area.validator.lines import Branches
 from tieline.area.validator.physical import market_flows_mw
 from tieline.area.validator.system import injections_mw
 from tieline.common.arrays import Floats
-from tieline.common.pypsa_plans import PLANNED, Recounts
+from tieline.common.pypsa_plans import PLANNED, KeepsWater, Recounts
 from tieline.study.errors import InputError
 
 
@@ -63,7 +63,10 @@ def may_be_bettered(inputs: AreaInputs, plan: Plan, verdict: Verdict) -> bool:
 
 
 def _spills(inputs: AreaInputs, plan: Plan) -> bool:
-    return not inputs.own and any(
+    if inputs.own:
+        engine = inputs.own_solver() if PLANNED in plan.series else None
+        return isinstance(engine, KeepsWater) and engine.spills_needlessly(_open(inputs, plan))
+    return any(
         spilled_needlessly_mwh(inputs, name, plan.storage[name]).max() > TOLERANCE_MW
         for name, store in inputs.file.storage.items()
         if store.inflow_mw.any()
@@ -80,8 +83,12 @@ def _passes(caps: Caps, plan: Plan, first: int) -> bool:
 def _is_miscounted(inputs: AreaInputs, plan: Plan) -> bool:
     if not (inputs.own and PLANNED in plan.series):
         return False
-    series = {name: row[inputs.brief.from_period :] for name, row in plan.series.items()}
-    return isinstance(engine := inputs.own_solver(), Recounts) and engine.is_miscounted(series)
+    engine = inputs.own_solver()
+    return isinstance(engine, Recounts) and engine.is_miscounted(_open(inputs, plan))
+
+
+def _open(inputs: AreaInputs, plan: Plan) -> dict[str, Floats]:
+    return {name: row[inputs.brief.from_period :] for name, row in plan.series.items()}
 
 
 def _overstates_overloads(inputs: AreaInputs, plan: Plan) -> bool:

@@ -1,4 +1,4 @@
-"""A known fault of PyPSA's storage units."""
+"""A PyPSA storage unit spills only what it cannot hold."""
 
 import json
 
@@ -8,17 +8,11 @@ from tieline.study.documents import write_json
 
 from bench.rehearsal import Setting, rehearse
 from tests.catalogue.handmade import unit_document
-from tests.known_issues import expect, known_issue
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
 
 
 @pytest.mark.long
-@known_issue(
-    "known issue W3183: A PyPSA storage unit without a `spill_cost` can spill inflow for which it"
-    " has room, as when an update keeps its plan although `max_hours` has been raised. Later runs"
-    " then open without that water. Measure it before the roll."
-)
 def test_an_update_keeps_the_water_for_which_a_pypsa_lake_now_has_room(tmp_path, negotiator):
     tie = {"from": "north", "to": "south", "limit_mw": 50}
     grid = {"periods": 12, "areas": ["north", "south"], "ties": {"link": tie}}
@@ -47,4 +41,4 @@ def test_an_update_keeps_the_water_for_which_a_pypsa_lake_now_has_room(tmp_path,
 
     small, _ = run(8.5)
     _, level_mwh = run(2000, small)
-    expect(level_mwh == pytest.approx(12 * 110, abs=0.1), level_mwh)
+    assert level_mwh == pytest.approx(12 * 110, abs=0.1)
