@@ -11,7 +11,7 @@ Numbers from 2701 were found while the others were being fixed, some of them in 
 | | |
 |---|---|
 | **Lost data** | [L2155](l2155-load-undoes-going-back.md) · [L2202](l2202-withdrawal-after-the-horizon.md) · [L2204](l2204-missed-versions-revision.md) · [L2210](l2210-repair-deletes-yesterdays-outage.md) · [L2256](l2256-status-passed-without-the-archive.md) · [L2260](l2260-one-file-voided-its-neighbours.md) · [L2404](l2404-withdrawn-correction.md) · [L2405](l2405-repaired-trip-forgotten.md) · [L2409](l2409-outage-discards-the-adopted-tail.md) · [L2704](l2704-going-back-loses-an-adoption.md) · [L2706](l2706-going-back-forgets-statements.md) · [L2725](l2725-a-second-table-drops-a-scenarios-first.md) · [L2744](l2744-backup-dropped-intact-files.md) · [L2745](l2745-refill-dropped-intact-files.md) · [L2748](l2748-refill-gave-up-unasked.md) · [L2800](l2800-backup-during-a-refill.md) · [L2904](l2904-upgrade-forgets-a-stores-outage.md) · [L2905](l2905-pruning-by-age.md) · [L2910](l2910-taking-back-deletes-a-trip.md) · [L2961](l2961-a-load-after-fetching-a-version.md) |
-| **Wrong answers** | [W920](w920-a-slow-black-box-is-not-searched.md) · [W1180](w1180-the-best-units-at-dear-flows.md) · [W1632](w1632-a-solar-day-beside-a-slow-area.md) · [W1691](w1691-a-noon-fixed-at-the-wrong-price.md) · [W1702](w1702-a-hard-window-is-dropped.md) · [W1711](w1711-a-far-pocket-in-a-hurry.md) · [W1720](w1720-a-search-stops-on-a-swollen-tolerance.md) · [W1761](w1761-a-wide-gap-hides-a-saving.md) · [W1801](w1801-a-sweep-outlasts-a-busy-machine.md) · [W2101](w2101-border-transformer.md) · [W2102](w2102-node-breaker-neighbour.md) · [W2103](w2103-outdated-boundary-set.md) · [W2104](w2104-two-lines-to-a-boundary-node.md) · [W2105](w2105-refresh-schedules-an-open-tie.md) · [W2106](w2106-raw-area-without-a-record.md) · [W2107](w2107-raw-switching-devices.md) · [W2108](w2108-raw-distributed-generation.md) · [W2109](w2109-raw-sections-ignored.md) · [W2110](w2110-raw-records-discarded.md) · [W2111](w2111-lightly-loaded-link.md) · [W2113](w2113-only-in-a-second-system.md) · [W2114](w2114-spare-line-at-an-x-node.md) · [W2115](w2115-archive-with-folders.md) · [W2116](w2116-several-hours.md) · [W2117](w2117-stated-link-capacity.md) · [W2118](w2118-emulating-links-limits.md) · [W2119](w2119-emptied-cells-of-a-store.md) · [W2120](w2120-row-that-only-derates.md) · [W2121](w2121-area-names-merge.md) · [W2151](w2151-baseline-sheds-for-a-final-level.md) · [W2152](w2152-baseline-misses-a-trip-in-kept-periods.md) · [W2153](w2153-baseline-ignores-a-measured-unit.md) · [W2154](w2154-baseline-loses-a-stores-correction.md) · [W2157](w2157-pypsa-baseline-gets-no-correction.md) · [W2160](w2160-baseline-judges-n1-alone.md) · [W2161](w2161-baseline-foresees-a-trip.md) · [W2201](w2201-trip-after-the-horizon.md) · [W2203](w2203-file-against-the-adopted-plan.md) · [W2205](w2205-trip-outside-the-horizon.md) · [W2206](w2206-first-run-ignores-a-store.md) · [W2207](w2207-missed-version-goes-back.md) · [W2209](w2209-adopted-plans-files.md) · [W2252](w2252-withdrawal-after-the-upgrade.md) · [W2253](w2253-upgrade-moves-an-outage.md) · [W2255](w2255-report-of-an-old-model-file.md) · [W2257](w2257-upgrade-revives-a-level.md) · [W2258](w2258-check-condemns-an-old-lapse.md) · [W2301](w2301-a-raised-tie-is-not-used.md) · [W2302](w2302-a-slack-unit-refills-a-store.md) · [W2304](w2304-a-scarce-morning-sets-the-tolerances.md) · [W2305](w2305-engines-keep-a-scarce-days-scale.md) · [W2306](w2306-the-safe-step-sheds.md) · [W2307](w2307-many-circuits-get-no-proof.md) · [W2401](w2401-later-measurement-ignored.md) · [W2402](w2402-measurement-cancels-a-later-trip.md) · [W2403](w2403-withdrawal-buries-the-true-state.md) · [W2406](w2406-shortened-stated-outage.md) · [W2407](w2407-trip-before-tomorrow.md) · [W2408](w2408-daily-outage-skips-a-day.md) · [W2410](w2410-store-beyond-empty-and-full.md) · [W2411](w2411-scenarios-measurement-outlasts-it.md) · [W2412](w2412-hold-across-a-measurement.md) · [W2413](w2413-back-to-states-something.md) · [W2414](w2414-ties-outage-recurs.md) · [W2415](w2415-file-against-measurement.md) · [W2416](w2416-store-without-a-plan.md) · [W2417](w2417-new-files-state-after-a-lapse.md) · [W2418](w2418-roll-moves-a-measurement.md) · [W2421](w2421-back-to-ends-a-check.md) · [W2422](w2422-repair-extends-an-old-outage.md) · [W2423](w2423-false-trip-cannot-be-undone.md) · [W2451](w2451-budget-in-a-patch.md) · [W2452](w2452-battery-charged-by-a-dead-link.md) · [W2453](w2453-store-made-cyclic.md) · [W2454](w2454-level-as-a-share.md) · [W2455](w2455-opening-fixed-by-a-row.md) · [W2456](w2456-row-between-opening-and-closing.md) · [W2457](w2457-derating-lifts-an-angle-limit.md) · [W2459](w2459-negative-opening.md) · [W2460](w2460-sums-in-a-lapse.md) · [W2461](w2461-opening-after-a-lapse.md) · [W2462](w2462-empty-pond.md) · [W2464](w2464-unoptimised-plant.md) · [W2469](w2469-made-committable.md) · [W2501](w2501-lowered-emergency-limit.md) · [W2502](w2502-check-and-rounded-load-shares.md) · [W2503](w2503-check-forgets-an-outage-after-two-holds.md) · [W2505](w2505-a-weak-tie-that-is-full.md) · [W2506](w2506-revocation-held-back.md) · [W2508](w2508-explain-prices-a-tie-that-is-out.md) · [W2509](w2509-check-counts-losses-twice.md) · [W2511](w2511-prices-without-an-exact-dispatch.md) · [W2559](w2559-partial-grid-replaced-the-whole.md) · [W2610](w2610-idle-units-hold-reserve.md) · [W2701](w2701-going-back-over-a-version.md) · [W2720](w2720-blank-rows-hide-counting-from-one.md) · [W2721](w2721-one-hour-limits-only-its-first-quarter.md) · [W2722](w2722-one-quarter-sets-the-whole-hour.md) · [W2723](w2723-half-hours-read-as-hours.md) · [W2724](w2724-few-long-rows-set-one-period-each.md) · [W2726](w2726-a-stores-level-is-averaged.md) · [W2728](w2728-a-naive-start-is-taken-for-utc.md) · [W2731](w2731-a-scenarios-table-freezes-other-series.md) · [W2736](w2736-a-footer-of-measurements-is-skipped.md) · [W2737](w2737-stated-options-are-ignored.md) · [W2750](w2750-second-withdrawal.md) · [W2761](w2761-frozen-prices-in-reopened-periods.md) · [W2821](w2821-shedding-in-place-of-a-start.md) · [W2840](w2840-forecast-moves-a-cycle.md) · [W2841](w2841-forecast-changes-a-sum.md) · [W2842](w2842-needless-spill.md) · [W2843](w2843-cyclic-after-an-upgrade.md) · [W2844](w2844-plant-added-before-saving.md) · [W2865](w2865-taken-back-without-times.md) · [W2866](w2866-measurements-and-budgets.md) · [W2867](w2867-dead-ends-and-an-older-grid.md) · [W2870](w2870-link-with-a-smoothing-reactor.md) · [W2871](w2871-cgmes-in-service.md) · [W2873](w2873-new-rating-after-a-daily-table.md) · [W2874](w2874-raw-cut-off.md) · [W2875](w2875-tie-with-a-dead-end.md) · [W2890](w2890-baseline-ignores-the-loop-law.md) · [W2898](w2898-an-update-beside-an-engine-is-dearer.md) · [W2899](w2899-a-slow-search-leaves-wide-caps.md) · [W2900](w2900-correcting-an-outages-times.md) · [W2903](w2903-trip-at-a-measurements-time.md) · [W2907](w2907-upgraded-outage-cannot-be-taken-back.md) · [W2908](w2908-cyclic-store-replayed-from-empty.md) · [W2911](w2911-taking-back-just-after-the-upgrade.md) · [W2912](w2912-a-maximum-of-zero.md) · [W2920](w2920-a-table-moves-a-scenarios-outage.md) · [W2924](w2924-patches-stay-without-a-word.md) · [W2925](w2925-one-odd-blank-row-hides-the-others.md) · [W2928](w2928-an-old-scenario-never-refreshes.md) · [W2929](w2929-doubted-versions-read-as-lost.md) · [W2932](w2932-check-condemns-a-kept-trip.md) · [W2940](w2940-a-measurement-comes-due.md) · [W2941](w2941-a-kept-plan-spills-new-inflow.md) · [W2950](w2950-a-refresh-replaces-a-tables-number.md) · [W2951](w2951-a-tie-that-is-not-in-service.md) · [W2953](w2953-a-dead-end-drops-edits.md) · [W2955](w2955-an-edit-after-an-outages-files.md) · [W2960](w2960-baseline-budget.md) · [W2972](w2972-a-later-file-undoes-a-restart.md) · [W2980](w2980-a-level-missed-on-an-ordinary-day.md) · [W3080](w3080-prices-beside-a-runaway.md) · [W3100](w3100-old-plans-with-a-store-invalid.md) · [W3101](w3101-first-pypsa-plan-after-a-lapse.md) · [W3102](w3102-a-pumped-stores-budget.md) · [W3140](w3140-an-edit-that-the-model-shared-was-lost.md) · [W3141](w3141-periods-that-no-table-set-did-not-follow.md) · [W3160](w3160-a-fixed-flows-table-outlived-a-join.md) · [W3161](w3161-a-neighbours-rating-became-an-edit.md) · [W3162](w3162-a-line-stayed-out-after-a-table.md) · [W3163](w3163-terminals-under-their-base-class.md) · [W3180](w3180-a-budgets-new-subject.md) · [W3181](w3181-a-corrected-rest-frees-a-budget.md) · [W3182](w3182-a-new-budget-gets-earlier-water.md) · [W3183](w3183-a-pypsa-lake-spills.md) · [W3184](w3184-a-first-emission-factor.md) · [W3185](w3185-drawn-water-is-forgiven.md) · [W3200](w3200-hurried-update-had-a-false-bound.md) · [W3202](w3202-hurried-update-shuns-cheaper-shedding.md) · [W3220](w3220-prices-beside-a-held-area.md) |
+| **Wrong answers** | [W920](w920-a-slow-black-box-is-not-searched.md) · [W1180](w1180-the-best-units-at-dear-flows.md) · [W1632](w1632-a-solar-day-beside-a-slow-area.md) · [W1691](w1691-a-noon-fixed-at-the-wrong-price.md) · [W1702](w1702-a-hard-window-is-dropped.md) · [W1711](w1711-a-far-pocket-in-a-hurry.md) · [W1720](w1720-a-search-stops-on-a-swollen-tolerance.md) · [W1761](w1761-a-wide-gap-hides-a-saving.md) · [W1801](w1801-a-sweep-outlasts-a-busy-machine.md) · [W2101](w2101-border-transformer.md) · [W2102](w2102-node-breaker-neighbour.md) · [W2103](w2103-outdated-boundary-set.md) · [W2104](w2104-two-lines-to-a-boundary-node.md) · [W2105](w2105-refresh-schedules-an-open-tie.md) · [W2106](w2106-raw-area-without-a-record.md) · [W2107](w2107-raw-switching-devices.md) · [W2108](w2108-raw-distributed-generation.md) · [W2109](w2109-raw-sections-ignored.md) · [W2110](w2110-raw-records-discarded.md) · [W2111](w2111-lightly-loaded-link.md) · [W2113](w2113-only-in-a-second-system.md) · [W2114](w2114-spare-line-at-an-x-node.md) · [W2115](w2115-archive-with-folders.md) · [W2116](w2116-several-hours.md) · [W2117](w2117-stated-link-capacity.md) · [W2118](w2118-emulating-links-limits.md) · [W2119](w2119-emptied-cells-of-a-store.md) · [W2120](w2120-row-that-only-derates.md) · [W2121](w2121-area-names-merge.md) · [W2151](w2151-baseline-sheds-for-a-final-level.md) · [W2152](w2152-baseline-misses-a-trip-in-kept-periods.md) · [W2153](w2153-baseline-ignores-a-measured-unit.md) · [W2154](w2154-baseline-loses-a-stores-correction.md) · [W2157](w2157-pypsa-baseline-gets-no-correction.md) · [W2160](w2160-baseline-judges-n1-alone.md) · [W2161](w2161-baseline-foresees-a-trip.md) · [W2201](w2201-trip-after-the-horizon.md) · [W2203](w2203-file-against-the-adopted-plan.md) · [W2205](w2205-trip-outside-the-horizon.md) · [W2206](w2206-first-run-ignores-a-store.md) · [W2207](w2207-missed-version-goes-back.md) · [W2209](w2209-adopted-plans-files.md) · [W2252](w2252-withdrawal-after-the-upgrade.md) · [W2253](w2253-upgrade-moves-an-outage.md) · [W2255](w2255-report-of-an-old-model-file.md) · [W2257](w2257-upgrade-revives-a-level.md) · [W2258](w2258-check-condemns-an-old-lapse.md) · [W2301](w2301-a-raised-tie-is-not-used.md) · [W2302](w2302-a-slack-unit-refills-a-store.md) · [W2304](w2304-a-scarce-morning-sets-the-tolerances.md) · [W2305](w2305-engines-keep-a-scarce-days-scale.md) · [W2306](w2306-the-safe-step-sheds.md) · [W2307](w2307-many-circuits-get-no-proof.md) · [W2401](w2401-later-measurement-ignored.md) · [W2402](w2402-measurement-cancels-a-later-trip.md) · [W2403](w2403-withdrawal-buries-the-true-state.md) · [W2406](w2406-shortened-stated-outage.md) · [W2407](w2407-trip-before-tomorrow.md) · [W2408](w2408-daily-outage-skips-a-day.md) · [W2410](w2410-store-beyond-empty-and-full.md) · [W2411](w2411-scenarios-measurement-outlasts-it.md) · [W2412](w2412-hold-across-a-measurement.md) · [W2413](w2413-back-to-states-something.md) · [W2414](w2414-ties-outage-recurs.md) · [W2415](w2415-file-against-measurement.md) · [W2416](w2416-store-without-a-plan.md) · [W2417](w2417-new-files-state-after-a-lapse.md) · [W2418](w2418-roll-moves-a-measurement.md) · [W2421](w2421-back-to-ends-a-check.md) · [W2422](w2422-repair-extends-an-old-outage.md) · [W2423](w2423-false-trip-cannot-be-undone.md) · [W2451](w2451-budget-in-a-patch.md) · [W2452](w2452-battery-charged-by-a-dead-link.md) · [W2453](w2453-store-made-cyclic.md) · [W2454](w2454-level-as-a-share.md) · [W2455](w2455-opening-fixed-by-a-row.md) · [W2456](w2456-row-between-opening-and-closing.md) · [W2457](w2457-derating-lifts-an-angle-limit.md) · [W2459](w2459-negative-opening.md) · [W2460](w2460-sums-in-a-lapse.md) · [W2461](w2461-opening-after-a-lapse.md) · [W2462](w2462-empty-pond.md) · [W2464](w2464-unoptimised-plant.md) · [W2469](w2469-made-committable.md) · [W2501](w2501-lowered-emergency-limit.md) · [W2502](w2502-check-and-rounded-load-shares.md) · [W2503](w2503-check-forgets-an-outage-after-two-holds.md) · [W2505](w2505-a-weak-tie-that-is-full.md) · [W2506](w2506-revocation-held-back.md) · [W2508](w2508-explain-prices-a-tie-that-is-out.md) · [W2509](w2509-check-counts-losses-twice.md) · [W2511](w2511-prices-without-an-exact-dispatch.md) · [W2559](w2559-partial-grid-replaced-the-whole.md) · [W2610](w2610-idle-units-hold-reserve.md) · [W2701](w2701-going-back-over-a-version.md) · [W2720](w2720-blank-rows-hide-counting-from-one.md) · [W2721](w2721-one-hour-limits-only-its-first-quarter.md) · [W2722](w2722-one-quarter-sets-the-whole-hour.md) · [W2723](w2723-half-hours-read-as-hours.md) · [W2724](w2724-few-long-rows-set-one-period-each.md) · [W2726](w2726-a-stores-level-is-averaged.md) · [W2728](w2728-a-naive-start-is-taken-for-utc.md) · [W2731](w2731-a-scenarios-table-freezes-other-series.md) · [W2736](w2736-a-footer-of-measurements-is-skipped.md) · [W2737](w2737-stated-options-are-ignored.md) · [W2750](w2750-second-withdrawal.md) · [W2761](w2761-frozen-prices-in-reopened-periods.md) · [W2821](w2821-shedding-in-place-of-a-start.md) · [W2840](w2840-forecast-moves-a-cycle.md) · [W2841](w2841-forecast-changes-a-sum.md) · [W2842](w2842-needless-spill.md) · [W2843](w2843-cyclic-after-an-upgrade.md) · [W2844](w2844-plant-added-before-saving.md) · [W2865](w2865-taken-back-without-times.md) · [W2866](w2866-measurements-and-budgets.md) · [W2867](w2867-dead-ends-and-an-older-grid.md) · [W2870](w2870-link-with-a-smoothing-reactor.md) · [W2871](w2871-cgmes-in-service.md) · [W2873](w2873-new-rating-after-a-daily-table.md) · [W2874](w2874-raw-cut-off.md) · [W2875](w2875-tie-with-a-dead-end.md) · [W2890](w2890-baseline-ignores-the-loop-law.md) · [W2898](w2898-an-update-beside-an-engine-is-dearer.md) · [W2899](w2899-a-slow-search-leaves-wide-caps.md) · [W2900](w2900-correcting-an-outages-times.md) · [W2903](w2903-trip-at-a-measurements-time.md) · [W2907](w2907-upgraded-outage-cannot-be-taken-back.md) · [W2908](w2908-cyclic-store-replayed-from-empty.md) · [W2911](w2911-taking-back-just-after-the-upgrade.md) · [W2912](w2912-a-maximum-of-zero.md) · [W2920](w2920-a-table-moves-a-scenarios-outage.md) · [W2924](w2924-patches-stay-without-a-word.md) · [W2925](w2925-one-odd-blank-row-hides-the-others.md) · [W2928](w2928-an-old-scenario-never-refreshes.md) · [W2929](w2929-doubted-versions-read-as-lost.md) · [W2932](w2932-check-condemns-a-kept-trip.md) · [W2940](w2940-a-measurement-comes-due.md) · [W2941](w2941-a-kept-plan-spills-new-inflow.md) · [W2950](w2950-a-refresh-replaces-a-tables-number.md) · [W2951](w2951-a-tie-that-is-not-in-service.md) · [W2953](w2953-a-dead-end-drops-edits.md) · [W2955](w2955-an-edit-after-an-outages-files.md) · [W2960](w2960-baseline-budget.md) · [W2972](w2972-a-later-file-undoes-a-restart.md) · [W2980](w2980-a-level-missed-on-an-ordinary-day.md) · [W3080](w3080-prices-beside-a-runaway.md) · [W3100](w3100-old-plans-with-a-store-invalid.md) · [W3101](w3101-first-pypsa-plan-after-a-lapse.md) · [W3102](w3102-a-pumped-stores-budget.md) · [W3140](w3140-an-edit-that-the-model-shared-was-lost.md) · [W3141](w3141-periods-that-no-table-set-did-not-follow.md) · [W3160](w3160-a-fixed-flows-table-outlived-a-join.md) · [W3161](w3161-a-neighbours-rating-became-an-edit.md) · [W3162](w3162-a-line-stayed-out-after-a-table.md) · [W3163](w3163-terminals-under-their-base-class.md) · [W3180](w3180-a-budgets-new-subject.md) · [W3181](w3181-a-corrected-rest-frees-a-budget.md) · [W3182](w3182-a-new-budget-gets-earlier-water.md) · [W3183](w3183-a-pypsa-lake-spills.md) · [W3184](w3184-a-first-emission-factor.md) · [W3185](w3185-drawn-water-is-forgiven.md) · [W3200](w3200-hurried-update-had-a-false-bound.md) · [W3202](w3202-hurried-update-shuns-cheaper-shedding.md) · [W3220](w3220-prices-beside-a-held-area.md) · [W3260](w3260-a-rest-behind-a-second-measurement.md) · [W3261](w3261-a-low-lake-goes-on-spilling.md) |
 | **Hangs and crashes** | [H801](h801-model-after-a-lapse.md) · [H1004](h1004-a-folders-own-measurement.md) · [H1012](h1012-a-measurement-ahead-costs-the-tail.md) · [H1022](h1022-infinite-capacity.md) · [H1651](h1651-slow-neighbours-take-many-calls.md) · [H1652](h1652-a-pump-for-kilowatts.md) · [H1701](h1701-swinging-plans-outlast-the-deadline.md) · [H2112](h2112-idle-link-refused.md) · [H2122](h2122-dotted-paths.md) · [H2123](h2123-byte-order-mark.md) · [H2208](h2208-outage-as-the-link-returns.md) · [H2251](h2251-no-hold-after-the-upgrade.md) · [H2303](h2303-one-spike-hides-the-mismatch.md) · [H2420](h2420-outages-split-the-network.md) · [H2458](h2458-new-inflow-forecast.md) · [H2463](h2463-cycle-of-opening-levels.md) · [H2465](h2465-conform-and-a-surplus.md) · [H2466](h2466-twin-in-write-area.md) · [H2507](h2507-a-descent-beside-a-single-bus.md) · [H2510](h2510-check-prices-crashes-beside-two-held-areas.md) · [H2563](h2563-insecure-frozen-flows-crash-the-solver.md) · [H2705](h2705-hung-and-cut-off-leader.md) · [H2727](h2727-a-title-is-taken-for-measurements.md) · [H2730](h2730-blank-rows-are-taken-for-a-footer.md) · [H2734](h2734-single-precision-bound.md) · [H2738](h2738-program-and-a-removed-tie.md) · [H2739](h2739-twins-list.md) · [H2740](h2740-many-renewals.md) · [H2741](h2741-renewal-from-a-fast-clock.md) · [H2743](h2743-negative-reserve-after-the-upgrade.md) · [H2746](h2746-former-area-could-not-restore.md) · [H2747](h2747-interrupted-setup.md) · [H2780](h2780-a-past-study-cannot-roll.md) · [H2869](h2869-a-meshed-update-beside-a-slow-area-is-refused.md) · [H2872](h2872-a-boundary-file-for-each-border.md) · [H2901](h2901-no-measurement-after-a-mistaken-roll.md) · [H2909](h2909-no-taking-back-without-times.md) · [H2921](h2921-an-old-scenario-takes-no-measurements.md) · [H2926](h2926-an-hourly-column-beside-quarters.md) · [H2927](h2927-even-steps-among-blank-hours.md) · [H2930](h2930-old-mark-stopped-backups.md) · [H2931](h2931-fast-clock-locked-the-folder-out.md) · [H2952](h2952-one-hour-in-two-zones.md) · [H2954](h2954-a-merged-model-with-a-tie-not-in-service.md) · [H2970](h2970-a-hurried-update-is-refused.md) · [H3060](h3060-a-pump-that-drifts-apart.md) · [H3061](h3061-an-area-that-stays-short.md) · [H3201](h3201-hurried-update-that-must-shed.md) · [H3221](h3221-check-prices-fails-on-a-held-version.md) |
 | **Security and privacy** | [S1081](s1081-old-folder-gives-its-store.md) · [S1082](s1082-clients-trusted-a-revoked-coordinator.md) · [S2504](s2504-equivalent-after-withdrawal.md) · [S2551](s2551-area-named-like-a-grid.md) · [S2552](s2552-scenario-name-left-the-folder.md) · [S2553](s2553-others-read-why-an-area-declined.md) · [S2554](s2554-readiness-showed-file-or-ties.md) · [S2555](s2555-full-area-read-who-was-short.md) · [S2556](s2556-revoked-machine-read-metrics.md) · [S2557](s2557-reader-ended-others-logins.md) · [S2558](s2558-waiting-call-outlasted-its-login.md) · [S2560](s2560-logged-out-login-read-again.md) · [S2561](s2561-readable-copy-of-an-import.md) · [S2562](s2562-absent-areas-equivalent.md) · [S2603](s2603-page-showed-whose-files-were-unusable.md) · [S2971](s2971-a-request-shows-who-sheds.md) · [S2973](s2973-alternatives-in-longer-studies.md) |
 | **Other broken promises** | [B1610](b1610-older-import-put-back.md) · [B1740](b1740-missed-version-with-older-files.md) · [B2124](b2124-dead-transformer.md) · [B2125](b2125-false-differences-after-files.md) · [B2156](b2156-back-to-says-outages-changed.md) · [B2159](b2159-files-drops-the-grids-notes.md) · [B2254](b2254-backup-without-an-old-plan.md) · [B2259](b2259-unread-versions-stayed-so.md) · [B2362](b2362-1001-ties-pass-validate.md) · [B2419](b2419-repair-ends-a-daily-outage.md) · [B2424](b2424-closed-periods-without-a-warning.md) · [B2467](b2467-engines-output.md) · [B2468](b2468-known-key-and-deadline.md) · [B2601](b2601-readiness-misses-the-cap.md) · [B2602](b2602-readiness-misses-a-ramp.md) · [B2707](b2707-late-copy-of-an-adoption.md) · [B2729](b2729-the-client-raises-other-exceptions.md) · [B2732](b2732-scenario-lists-of-another-length.md) · [B2733](b2733-demand-in-watts-needs-no-replace.md) · [B2735](b2735-dropped-periods-are-no-change.md) · [B2742](b2742-folders-own-certificate.md) · [B2749](b2749-person-not-warned.md) · [B2822](b2822-three-slow-calls-in-an-unchanged-update.md) · [B2860](b2860-a-probe-that-hangs-up-spoils-the-log.md) · [B2891](b2891-slow-report-over-many-versions.md) · [B2892](b2892-smaller-faults-of-the-control-room.md) · [B2974](b2974-a-returned-area-skips-its-comparison.md) · [B3120](b3120-a-panic-in-meshed-updates.md) · [B3186](b3186-a-scenario-that-no-longer-fits.md) |
