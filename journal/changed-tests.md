@@ -432,3 +432,15 @@ since 6fa080f8, the other changed checks that their authors had listed, and what
 
 Not read: tests that were only added, and the changes outside those five folders that no author listed, which are most of those in `tests/cluster`, `tests/client`, `tests/deploy`, `tests/api`,
 `tests/study` and the migration's tests. The old study of the relief test was not run again. No fault run, chain or planted bug was run.
+
+## With the work on the slowest runs
+
+Readers who had not made these changes compared each with what it replaced. The changes to the imports' tests, the chains' judge, the model of the past and the simulator's audit of holds are as strict or stricter. These are not:
+
+| Change | Verdict |
+|---|---|
+| `periods/test_search.py` no longer compares the dispatch's own shortfall and cost with the exact solver's | **Looser.** `Dispatch.solution` was deleted. Where the exact dispatch has no shortfall, the test still asks that the exports are feasible and optimal. |
+| W1180's seed 7038 has an ordinary test that allows 1% | **Looser** than its expected failure, which asked for 0.5%. It is 0.56% dear, so the bug stays open, with another seed. |
+| `sweep_test.go` checks that an unfinished window has another turn, and no longer that ordinary attempts follow | It follows the new rule. |
+
+Nobody else has read the change to the model of the past for W3101, or the nine tests that were marked `in_order`.

@@ -74,7 +74,7 @@ All but W1632 and a part of W1180 have since been mended: see [what a window spe
   Passing over such rays got beyond the root, but five windows of two or three periods then failed in the simplex too, and the cost stayed 27% too high. Neither was kept. A guess is that the areas' rows of market flows nearly depend on each other.
 - **W1632.** It is 10.5% too dear after 767 s. Pricing takes 394 s and fixing 142 s. A surplus of 35 MW at noon then goes round the areas until the premium is at its cap and jumps have made it 77 MW.
   Only then is the slow solver called, and its residual rises from 9,900 to 730,000. No later attempt ends in time. Its areas are too large for alternatives. No fix was tried. One would call that solver sooner, at flows that have not jumped.
-- **W1636** was 0.7% too dear in one rehearsal, where it had been 4.4%. It is meshed and has no sweep, and its calls are timed, so that may be chance. No fix was tried.
+- **W1636** was 0.7% too dear in one rehearsal, where it had been 4.4%. It is meshed and has no sweep, and its calls are timed, so that may be chance. It was [later mended](bugs/w1180-the-best-units-at-dear-flows.md), though no test has its seed.
 
 ## On real clusters, by an independent test (W1801)
 

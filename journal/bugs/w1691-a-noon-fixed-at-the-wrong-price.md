@@ -1,6 +1,6 @@
 # W1691: sixty areas were dearer on a solar day than before
 
-**State:** a cause is mended. The runs on 32 cores that showed it have not been repeated.
+**State:** a cause is mended. A real cluster on sixteen shared cores has since proven 0.207% on that seed, in one run. The machine that showed it had another processor, and the comparison has not been repeated there.
 
 **Found by** [the comparison with 01ec76e4](../against-01ec76e4.md), on seed 192002. Its gaps were 0.75 to 0.91%.
 
