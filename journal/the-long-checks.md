@@ -178,3 +178,11 @@ Not run in this pass: `faults`, `-flips`, `-slow` and `planted`. `-day`, `-pool`
 | `make faults-absent-day`, beside the whole suite on the same cores | **Failed.** It committed 21 versions in its first three minutes, and none in two minutes once the suite had begun. The harness then stopped before its last reads, which broke five more promises, *atomic* among them. Each plan that it names was served by at least one replica, and no read of one said that it was missing. |
 | The scripts of the known losses and leaks, and of the unlisted bugs | 28 of 29 no longer show. U8 does. |
 | The suite, on busy cores | **Failed** three tests. One was outdated by B2732, one [timed the machine](a-steady-suite.md#a-test-that-timed-the-machine), and one is [W2898](bugs/w2898-an-update-beside-an-engine-is-dearer.md). |
+
+## With the quicker runs
+
+| Check | Result |
+|---|---|
+| `make faults-absent-day`, at c51caf44, on eight cores of its own | Passed: 344 faults and 320 versions in 16 minutes. |
+| `make chains` | 49 fresh seeds passed, and so did 158, which had shown W2761. |
+| Random histories of the past | Of 530 fresh ones, one showed W3101. **Seed 714 fails** in both formats. By its trace it meets the limit that nothing before a checkpoint changes, which the model lacks. |

@@ -3,30 +3,11 @@
 import pytest
 
 from tests.adapter.price_taker import by_built_in_solver, inputs
-from tests.adapter.test_measured_units import pypsa, time, unit
-from tests.adapter.test_pypsa_budgets import first_plan, left_mwh, with_budget
+from tests.adapter.test_measured_units import pypsa, time
 from tests.adapter.test_pypsa_spill import LAKE
 from tests.known_issues import expect, known_issue
 
 pytestmark = pytest.mark.long
-
-
-@known_issue(
-    "known issue W3260: If a generator is measured off and then on again, and a third measurement"
-    " says that it never stopped, a PyPSA budget keeps the saving from that rest and can be"
-    " overdrawn by it. Correct the first measurement with another for the same time."
-)
-def test_a_rest_that_only_a_third_measurement_denies_frees_no_budget():
-    file = with_budget(700)
-
-    def left_after(*measured):
-        told = file | {"x-events": {"units": {"coal": measured}}}
-        return left_mwh(told, first_plan(file), [(4, 0)])
-
-    off, started, never_stopped = unit(2, 0, 2), unit(3, 150, 1), unit(4, 150, 9)
-    assert left_after(off, never_stopped) == pytest.approx(100)
-    mwh = left_after(off, started, never_stopped)
-    expect(mwh == pytest.approx(100), mwh)
 
 
 @known_issue(

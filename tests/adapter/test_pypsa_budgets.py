@@ -186,3 +186,15 @@ def test_a_lake_that_cannot_make_up_for_an_excess_keeps_all_its_inflow():
     plan = last_plan(told, first_plan(file), [(4, 0)])
     for series in "p_dispatch", "spill":
         assert plan.series[f"storage_units/lake/{series}"][4:] == pytest.approx(0, abs=1e-3)
+
+
+def test_a_rest_that_only_a_third_measurement_denies_frees_no_budget():
+    file = with_budget(700)
+
+    def left_after(*measured):
+        told = file | {"x-events": {"units": {"coal": measured}}}
+        return left_mwh(told, first_plan(file), [(4, 0)])
+
+    off, started, never_stopped = unit(2, 0, 2), unit(3, 150, 1), unit(4, 150, 9)
+    assert left_after(off, never_stopped) == pytest.approx(100)
+    assert left_after(off, started, never_stopped) == pytest.approx(100)

@@ -77,8 +77,8 @@ def _undenied(readings: Iterable[Reading[State]]) -> list[Reading[State]]:
     """In the order of time. A later one's `since` overrules the status of those that it spans."""
     kept: list[Reading[State]] = []
     for each in sorted(readings, key=lambda r: r.at)[::-1]:
-        is_spanned = kept and kept[-1].period - kept[-1].state.periods < each.at
-        if not is_spanned or (each.state.on and kept[-1].state.on):
+        spanning = (later for later in kept if later.period - later.state.periods < each.at)
+        if all(each.state.on and later.state.on for later in spanning):
             kept.append(each)
     return kept[::-1]
 
