@@ -75,6 +75,53 @@ What followed from it:
 - **The joint dispatch took a quarter of a large grid's cold run, and a third of its update.**
 - **The fix of W2610 had made `many-ties-n1` 0.13% cheaper, and 30% slower.**
 
+## The changes
+
+[Cheaper calls](cheaper-calls.md), [firm weights in a spike](firm-spikes.md), [what an update spends](what-an-update-spends.md), [rounding a large mesh at the equilibrium](rounding-at-the-equilibrium.md),
+[curves fitted to secants](secants.md) and [a quicker clearing](clearing-with-ridges.md) each say what they gained alone, in rehearsals.
+
+## After, at 6615fb02, against 33868b8a
+
+The two commits ran in turn on 32 idle AMD EPYC cores, each study once and on a new cluster. Both read the same files, from seeds that nobody had used. The second checker accepted all 42 schedules.
+Pairs are 33868b8a and then 6615fb02. The other columns are the latter's. Costs and gaps are shares of the whole horizon's cost, which for an update includes the quarter that has passed.
+The second turn of 33868b8a waited 63 processor-seconds for its host, and the others 6 to 26.
+
+| Study and seed | Seconds | Limit | Gap, % | Cost, % | Solvers and service, core-s | Longest phases, s |
+|---|---|---|---|---|---|---|
+| 12 areas, 310010 | 4.5, 3.5 | 2.7 | 0.030, 0.028 | −0.001 | 15, 6 | fix 2.3 |
+| 12 areas, 310015 | 2.6, 2.7 | 1.9 | 0.041, 0.037 | −0.005 | 11, 6 | fix 1.5 |
+| 12 areas, 310020 | 2.2, 1.7 | 1.0 | 0.027, 0.023 | −0.002 | 9, 4 |  |
+| 12 areas, update, 310010 | 2.1, 1.6 | 1.0 | 0.022, 0.019 | +0.001 | 8, 4 |  |
+| 12 areas, update, 310015 | 2.7, 2.7 | 2.0 | 0.017, 0.015 | −0.003 | 9, 5 | fix 1.6 |
+| 12 areas, update, 310020 | 1.8, 1.4 | 0.8 | 0.022, 0.015 | −0.008 | 7, 4 |  |
+| 60 areas, solar, 310012 | 59.5, 39.3 | 15.2 | 0.102, 0.095 | −0.010 | 486, 168 | fix 15.2, confirm 10.1, price 8.6 |
+| 60 areas, solar, 310017 | 57.3, 47.4 | 18.9 | 0.158, 0.152 | −0.011 | 605, 210 | price 15.2, confirm 15.0, fix 12.8 |
+| 60 areas, solar, 310022 | 45.5, 27.4 | 13.6 | 0.108, 0.079 | −0.027 | 435, 127 | confirm 8.2, price 7.8, fix 7.0 |
+| 60 areas, hydro, 310013 | 39.7, 33.0 | 15.9 | 0.081, 0.075 | −0.005 | 396, 140 | fix 9.0, confirm 8.0, price 6.8 |
+| 60 areas, hydro, 310018 | 38.1, 29.7 | 16.2 | 0.069, 0.056 | −0.018 | 343, 122 | confirm 7.4, fix 6.5, price 6.3 |
+| 60 areas, hydro, 310023 | 43.2, 30.6 | 19.6 | 0.079, 0.062 | −0.007 | 377, 127 | confirm 10.6, price 7.4, fix 5.3 |
+| 60 areas, hydro, update, 310013 | 26.3, 20.3 | 10.9 | 0.049, 0.049 | −0.003 | 237, 95 | confirm 6.1, fix 4.4, price 3.2 |
+| 60 areas, hydro, update, 310018 | 26.9, 18.3 | 10.8 | 0.033, 0.033 | −0.002 | 220, 84 | confirm 5.9, fix 3.7, price 2.9 |
+| 60 areas, hydro, update, 310023 | 29.2, 21.6 | 16.2 | 0.041, 0.044 | −0.001 | 238, 88 | confirm 7.6, fix 6.3, price 2.2 |
+| 13,659 buses, N-1, 310010 | 67.2, 56.6 | 43.5 | 0.106, 0.074 | −0.032 | 259, 93 | fix 29.5, dispatch 7.7, price 7.6 |
+| 13,659 buses, N-1, 310015 | 144.6, 44.1 | 36.3 | 0.173, 0.076 | −0.096 | 210, 78 | fix 19.1, dispatch 8.4, price 6.3 |
+| 13,659 buses, N-1, 310020 | 150.0, 50.9 | 45.8 | 0.076, 0.081 | +0.006 | 240, 81 | fix 24.0, dispatch 7.5, price 7.4 |
+| 13,659 buses, N-1, update, 310010 | 46.4, 32.5 | 27.7 | 0.027, 0.022 | −0.035 | 176, 54 | fix 11.3, confirm 5.6, dispatch 5.0 |
+| 13,659 buses, N-1, update, 310015 | 94.9, 36.5 | 30.3 | 0.033, 0.028 | −0.086 | 182, 61 | fix 13.0, confirm 7.5, dispatch 5.4 |
+| 13,659 buses, N-1, update, 310020 | 39.2, 41.6 | 38.0 | 0.026, 0.029 | +0.002 | 203, 65 | fix 13.8, confirm 9.6, dispatch 6.4 |
+
+## What stands in the way
+
+- **Solar days take 2 to 2.6 times their limit, and one of three was not proven within 0.1%.** Pricing still takes 24 to 46 rounds. Seeds 192002 and 43017 were proven within 0.21 and 0.16% on a smaller machine.
+- **A hydro area's confirming is no quicker.** It is 6 to 11 s of a run, and takes 25 to 50 interior steps a call.
+- **On 13,659 buses the run is one area's work:** it is within 1.3 times that area's processor time. No area was spread over more cores.
+- **The solvers' calls are 11 to 36% cheaper, and not half.** No kernel now has over about 16% of a thermal area's time.
+- **The service is still a quarter of the processor time.** The gateways' profile is flat, and nothing in them was changed.
+- **`many-ties-n1` was proven within only 0.36% in a rehearsal.** The central solver found no feasible schedule for it, or for four other large grids, so nobody knows how dear it is.
+
+**Not measured on 32 cores after the changes:** ordinary and scarce days, slow areas, the brief's size beside its slow area, `many-ties-n1`, the dear grid of W2610 and the grids that were kept out of tuning.
+The limit from first principles, which is the chain of calls with each area on cores of its own, is not in the tables either. A rehearsal gives it.
+
 ## The question for many machines
 
 How long does the project's full target take when every area has cores of its own, and does it keep its promises there? That is sixty areas with stores, hydro areas, N-1, losses and
